@@ -7,6 +7,7 @@
 mod company;
 mod device;
 mod forged;
+mod lived_in;
 mod load;
 mod memo_disk;
 mod memory_disk;
@@ -57,6 +58,8 @@ struct Cli {
     config: Vec<String>,
     #[command(flatten)]
     company: company::Args,
+    #[command(flatten)]
+    volume: setup::Volume,
     /// Where plots, the last pair's logs, report.md and report.json go
     #[arg(long, global = true, default_value = "out/bench")]
     out: PathBuf,
@@ -80,6 +83,8 @@ enum Part {
     Peers(peers::Args),
     /// Writes and reads of a filled and overwritten store, against fio and qemu-nbd
     Aged(aged::Args),
+    /// A full 4 TiB in its steady state, against a fresh one
+    LivedIn(parts::lived_in::Args),
     /// How long writes wait through each fault, and how many are then on one disk
     Stall(stall::Args),
     /// A sound pair that is saturated, resyncing or crowded, counting false splits
@@ -117,6 +122,7 @@ impl Cli {
             in_memory: self.in_memory.iter().map(|it| it.side()).collect(),
             config: self.config.clone(),
             company: self.company.clone(),
+            volume: self.volume.clone(),
             out: self.out.clone(),
         })
     }
@@ -148,6 +154,7 @@ impl Cli {
                 self.each("aged", |s| aged::run(args, s, report))?;
                 aged::run_qemu(args, &self.dir, report)
             }
+            Part::LivedIn(args) => self.each("lived-in", |s| parts::lived_in::run(args, s, report)),
             Part::Stall(args) => self.each("stall", |s| stall::run(args, s, report)),
             Part::Soak(args) => self.each("soak", |s| stall::soak::run(args, s, report)),
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
@@ -171,6 +178,7 @@ impl Cli {
                     Part::Cycle(defaults()?),
                     Part::Cycle(cycle::Args { through, traffic, idle_blocks: 0, ..defaults()? }),
                     Part::Aged(defaults()?),
+                    Part::LivedIn(defaults()?),
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
                     Part::Resync(defaults()?),
                     Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),

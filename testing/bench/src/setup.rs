@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use twinvol_rig::{Node, Pair, Side};
 
 use crate::company::{self, Company};
-use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
+use crate::load::{BLOCK_BYTES, Endpoint, Load, Spec, now};
 use crate::memo_disk::MemoDisk;
 use crate::memory_disk::MemoryDisk;
 use crate::report::{CORES, CPU, DISK_BYTES, SYNCS, Sheet};
@@ -75,6 +75,16 @@ pub(crate) fn disk_usage(dir: &Path) -> Result<u64> {
     std::fs::read_dir(dir)?.map(|entry| size(entry?)).sum()
 }
 
+#[derive(clap::Args, Clone, Debug)]
+pub(crate) struct Volume {
+    /// Empty volumes in place of lived-in ones. A binary with another format of store needs that
+    #[arg(long, global = true)]
+    pub fresh: bool,
+    /// The most of a lap of the sweep that a lived-in volume is made for, if the disk has room
+    #[arg(long, global = true, default_value_t = 1.0)]
+    pub lap_share: f64,
+}
+
 /// One binary under test, and where to run it.
 #[derive(Clone)]
 pub(crate) struct Subject {
@@ -86,6 +96,7 @@ pub(crate) struct Subject {
     pub in_memory: Vec<Side>,
     pub config: Vec<String>,
     pub company: company::Args,
+    pub volume: Volume,
     /// For plots and logs.
     pub out: PathBuf,
 }
@@ -96,6 +107,8 @@ pub(crate) struct Depot {
     pub pair: Pair,
     /// One for each side, if they were asked for.
     pub memo_disks: Vec<MemoDisk>,
+    /// See [`Self::fit`].
+    pub warm_places: Option<u64>,
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
     _memory_disks: Vec<MemoryDisk>,
@@ -117,6 +130,16 @@ impl Drop for Depot {
 impl Subject {
     pub(crate) fn with_b_in(&self, dir: &Path) -> Subject {
         Subject { dirs: [self.dirs[0].clone(), dir.to_owned()], ..self.clone() }
+    }
+
+    /// One disk cannot carry two aged nodes at a depot's rate. So b goes into memory, unless it has its own.
+    pub(crate) fn with_a_disk_each(&self) -> Subject {
+        let mut subject = self.clone();
+        if self.dirs[0] == self.dirs[1] && self.in_memory.is_empty() {
+            eprintln!("node b has its disk in memory; --dir-b gives it a real one");
+            subject.in_memory.push(Side::B);
+        }
+        subject
     }
 
     /// `data_bytes` is how much each node is expected to store.
@@ -163,6 +186,7 @@ impl Subject {
             _company: company,
             pair,
             memo_disks,
+            warm_places: None,
             _dirs: dirs,
             _memory_disks: memory_disks,
             out: self.out.clone(),
@@ -171,6 +195,30 @@ impl Subject {
 }
 
 impl Depot {
+    /// Keeps a load to the places for which a lived-in volume has real slots.
+    pub(crate) fn fit(&self, spec: Spec) -> Spec {
+        self.warm_places.into_iter().fold(spec, Spec::cycling)
+    }
+
+    pub(crate) fn free_bytes_each(&self) -> Result<u64> {
+        let [a, b] = self.pair.nodes().map(|it| rustix::fs::statvfs(it.settings.dir.join("data")));
+        let (a, b) = (a?, b?);
+        Ok((a.f_bavail * a.f_frsize).min(b.f_bavail * b.f_frsize) >> u8::from(a.f_fsid == b.f_fsid))
+    }
+
+    /// Waits until both nodes have written next to nothing for so long. Returns how long they did write.
+    pub(crate) fn rest(&self, quiet: Duration) -> Duration {
+        let written = || self.pair.nodes().map(|it| it.count("disk_written_bytes_total") >> 20);
+        let began = now();
+        let mut last = (written(), began);
+        while now() < last.1 + quiet {
+            thread::sleep(RARE_POLL);
+            last = Some(written()).filter(|it| *it != last.0).map_or(last, |it| (it, now()));
+            assert!(now() < began + LONG, "the nodes never came to rest");
+        }
+        last.1 - began
+    }
+
     /// Waits for both nodes to say `state`, which at full size can take many minutes.
     /// Gives up at once if the load that should be running meanwhile has failed.
     pub(crate) fn reach(&self, state: &str, load: Option<&Load>) {

@@ -98,6 +98,13 @@ impl<'a> Builder<'a> {
         Ok(())
     }
 
+    /// In place of [`Self::push`], for pages that were packed elsewhere.
+    #[cfg(feature = "synthetic")]
+    pub(super) fn push_page(&mut self, page: page::Page) -> Result<(), DiskError> {
+        self.packer.pages.push(page);
+        self.push(&[])
+    }
+
     /// It leaves some room, or the first lap would split every segment.
     fn write_segment(&mut self) -> Result<(), DiskError> {
         let (geometry, pages) = (self.contents.geometry(), &mut self.packer.pages);

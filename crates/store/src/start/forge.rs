@@ -5,7 +5,7 @@
 //! same blocks, in versions that their notes say are equal, the pair is as consistent as it was: to its
 //! history, one of the writes that it counts was merely a very large one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,13 +14,14 @@ use twox_hash::XxHash3_64;
 use super::build::Builder;
 use super::{Recovered, recover};
 use crate::contents::change::{Change, Written};
+use crate::contents::versions::Versions;
 use crate::contents::{Contents, Cursor};
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::entry::{Data, Location, SLOT_FILES, Slot, Units, narrow};
 use crate::format::{Checkpoint, RING_START, Superblock};
 use crate::map::block::read_now;
 use crate::opening::run_all;
-use crate::page::{self, Holder, Item};
+use crate::page::{self, Holder, Item, Packer};
 use crate::{
     BLOCK_BYTES, BlockSet, Mark, OpenError, Record, Set, SetOp, Tuning, VersionId, checksum,
     offset_of, zeros,
@@ -44,12 +45,14 @@ pub struct Forgery {
     /// These common blocks have their homes in a stretch that is really written, in no order. A write
     /// into a hole would measure the file system's allocator.
     pub warm: BlockSet,
+    /// So many of the first homes are really written too.
+    pub warm_homes: u32,
     /// Writes to the volume that the sweep has yet to merge. It is at block 0, so in a steady state
     /// they thin out evenly towards the end.
     pub recent: BlockSet,
-    /// They are spread over so much log, of which so much is really written.
+    /// They are spread over so much log, which may be really written.
     pub log_blocks: u32,
-    pub warm_log_blocks: u32,
+    pub is_log_warm: bool,
 }
 
 /// A permutation of `0..count`, since the factor is a prime above any count.
@@ -58,6 +61,7 @@ fn shuffled(index: u64, count: u64) -> u64 {
 }
 
 /// The slots by number: first the warm ones, then the homes, and then all others.
+#[derive(Clone)]
 struct Slots {
     per_file: u64,
     warm: Range<u64>,
@@ -110,8 +114,12 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
         let bytes = disk.length(file)?.max(BLOCK_BYTES as u64);
         disk.run(Op::Punch { file, offset: 0, bytes })?;
     }
-    write_zeros(disk, File::Blocks, RING_START..RING_START + narrow(forgery.warm.len()))?;
-    write_zeros(disk, File::Log, 0..forgery.warm_log_blocks)?;
+    write_zeros(
+        disk,
+        File::Blocks,
+        RING_START..RING_START + narrow(forgery.warm.len()) + forgery.warm_homes,
+    )?;
+    write_zeros(disk, File::Log, 0..if forgery.is_log_warm { forgery.log_blocks } else { 0 })?;
 
     let number = checkpoints.superblock.checkpoint.number + 1;
     let checkpoint = Checkpoint { number, through: end, ..Checkpoint::default() };
@@ -125,7 +133,7 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
         is_scattered: forgery.is_scattered,
         end: warm + homes,
     };
-    let mut writes = push_rows(&mut builder, forgery, &real, &mut slots)?;
+    let mut writes = push_rows(&mut builder, forgery, &real, &mut slots, tuning)?;
 
     let contents = &mut builder.contents;
     (contents.sets, contents.notes) = (old.sets, old.notes);
@@ -169,24 +177,64 @@ fn read_all(disk: &mut dyn Disk, old: &Contents) -> BTreeMap<u32, ForgedRow> {
     rows
 }
 
-/// Returns what is to be written to the slots.
+/// Returns what is to be written to the slots. A billion rows are worth some threads.
 fn push_rows(
     builder: &mut Builder,
     forgery: &Forgery,
     real: &BTreeMap<u32, ForgedRow>,
     slots: &mut Slots,
+    tuning: &Tuning,
 ) -> Result<Vec<(Slot, Bytes)>, DiskError> {
-    let (versions, of_zeros) = (builder.contents.versions.clone(), checksum(0, &[0; BLOCK_BYTES]));
-    let with_data = BlockSet::from_iter(real.keys().chain(forgery.data.keys()).copied());
-    let odd = forgery.own.iter().fold(with_data.union(&forgery.warm), |all, it| all.union(&it.1));
-    let mut own = Vec::from_iter(forgery.own.iter().map(|it| (it.0, it.1.iter().peekable())));
-    let (mut warm, mut odd_ones) = (forgery.warm.iter().peekable(), odd.iter().peekable());
+    const PART_BLOCKS: u32 = 1 << 22;
+    const THREADS: usize = 8;
+    let (versions, mut writes) = (&*builder.contents.versions.clone(), Vec::new());
+    let firsts = (0..builder.contents.volume_blocks).step_by(PART_BLOCKS as usize);
+    std::thread::scope(|scope| {
+        let mut parts = firsts.map(|first| {
+            let (blocks, mut ours) = (first..first.saturating_add(PART_BLOCKS), slots.clone());
+            slots.warm.start += forgery.warm.count(blocks.clone());
+            slots.homes.start += forgery.common.count(blocks.clone());
+            slots.end += forgery.own.iter().map(|it| it.1.count(blocks.clone())).sum::<u64>();
+            slots.end += real.range(blocks.clone()).map(|it| it.1.len() as u64).sum::<u64>();
+            scope.spawn(move || {
+                let mut packer = Packer::new(tuning.paging.page_bytes);
+                let writes = pack(blocks, forgery, real, versions, &mut ours, &mut packer);
+                (packer.finish(), writes)
+            })
+        });
+        let mut running = VecDeque::from_iter(parts.by_ref().take(THREADS));
+        while let Some(part) = running.pop_front() {
+            let (pages, more) = part.join().expect("packing does not fail");
+            running.extend(parts.next());
+            writes.extend(more);
+            pages.into_iter().try_for_each(|page| builder.push_page(page))?;
+        }
+        Ok(writes)
+    })
+}
+
+fn pack(
+    blocks: Range<u32>,
+    forgery: &Forgery,
+    real: &BTreeMap<u32, ForgedRow>,
+    versions: &Versions,
+    slots: &mut Slots,
+    packer: &mut Packer,
+) -> Vec<(Slot, Bytes)> {
+    let (within, of_zeros) =
+        (|it: &BlockSet| it.within(blocks.clone()), checksum(0, &[0; BLOCK_BYTES]));
+    let with_data = real.range(blocks.clone()).chain(forgery.data.range(blocks.clone()));
+    let (with_data, warm) = (BlockSet::from_iter(with_data.map(|it| *it.0)), within(&forgery.warm));
+    let own = Vec::from_iter(forgery.own.iter().map(|it| (it.0, within(&it.1))));
+    let odd = own.iter().fold(with_data.union(&warm), |all, it| all.union(&it.1));
+    let mut own = Vec::from_iter(own.iter().map(|it| (it.0, it.1.iter().peekable())));
+    let (mut warm, mut odd_ones) = (warm.iter().peekable(), odd.iter().peekable());
     let (mut writes, mut views, mut row) = (Vec::new(), Vec::new(), Vec::new());
-    for block in odd.clone().union(&forgery.common).ranges().flatten() {
+    for block in within(&forgery.common).union(&odd).ranges().flatten() {
         let mut blank = Data { at: Location::Forgotten, checksum: of_zeros ^ block };
         if odd_ones.next_if_eq(&block).is_none() {
             blank.at = Location::Home(slots.next_home(false));
-            builder.push(&[Item { block, holder: Holder::Most, data: Some(blank) }])?;
+            packer.push(&[Item { block, holder: Holder::Most, data: Some(blank) }]);
             continue;
         }
         let is_warm = warm.next_if_eq(&block).is_some();
@@ -216,9 +264,9 @@ fn push_rows(
         views.clear();
         views.extend(holders.iter().map(|&(of, holder)| (of, holder.map(|it| placed[&it]))));
         page::make_row(block, &views, 1 + versions.others.len(), &mut row);
-        builder.push(&row)?;
+        packer.push(&row);
     }
-    Ok(writes)
+    writes
 }
 
 /// The further on a block is, the later the sweep has passed it, so the younger its write must be.
@@ -227,7 +275,7 @@ fn add_recent(contents: &mut Contents, blocks: &BlockSet, log_blocks: u32) {
     let zones = log_blocks.div_ceil(contents.geometry().zone_blocks);
     contents.recent.zones.extend(&Vec::from_iter(0..zones));
     for block in blocks.iter() {
-        let passed = u64::from(block) * length / u64::from(contents.volume_blocks);
+        let passed = u64::from(block) * length / (u64::from(blocks.last().unwrap_or(0)) + 1);
         let position =
             first + passed + XxHash3_64::oneshot(&block.to_le_bytes()) % (length - passed);
         let checksum = checksum(block, &[0; BLOCK_BYTES]);

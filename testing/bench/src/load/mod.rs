@@ -21,6 +21,9 @@ use pattern::Places;
 pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
 pub(crate) use record::{COMMITS, Latency, Record, now};
 
+/// A database lies in so many blocks at the start of the volume.
+pub(crate) const DATABASE_BLOCKS: u64 = (PAGE_PLACES + LOG_PLACES) * PLACE_BLOCKS as u64;
+
 /// An export, and where a client must stand to reach it.
 #[derive(Clone, Debug)]
 pub(crate) struct Endpoint {
@@ -116,6 +119,12 @@ impl Spec {
 
     pub(crate) fn pattern(self, pattern: Pattern) -> Spec {
         Spec { pattern, ..self }
+    }
+
+    /// Uniform writes of single blocks keep to so many places.
+    pub(crate) fn cycling(self, places: u64) -> Spec {
+        let is_even = matches!(self.pattern, Pattern::Uniform) && self.request_bytes == BLOCK_BYTES;
+        if is_even { self.pattern(Pattern::Cycling(places)) } else { self }
     }
 
     pub(crate) fn action(self, action: Action) -> Spec {

@@ -20,6 +20,8 @@ pub(crate) enum Pattern {
     WorkingSet(Range<u64>),
     /// These places of [`scatter`], once each. The load then ends.
     Scattered(Range<u64>),
+    /// So many places of [`scatter`], in turn, round and round.
+    Cycling(u64),
     /// The whole volume in order, once. The load then ends.
     Sequential,
 }
@@ -37,7 +39,8 @@ pub(super) struct Places {
 impl Places {
     pub(super) fn new(pattern: Pattern, places: u64, lane: usize, lanes: usize) -> Self {
         let (lane, lanes) = (lane as u64, lanes as u64);
-        Places { pattern, places, lane, lanes, drawn: 0, rng: Rng::new() }
+        let drawn = if let Pattern::Cycling(count) = pattern { fastrand::u64(..count) } else { 0 };
+        Places { pattern, places, lane, lanes, drawn, rng: Rng::new() }
     }
 
     /// One of those that [`Pattern::Skewed`] gives this lane, with equal chance.
@@ -77,6 +80,7 @@ impl Iterator for Places {
                 let index = range.start + turn;
                 (index < range.end).then(|| scatter(index, places))
             }
+            Pattern::Cycling(count) => Some(scatter(turn % (count - count % self.lanes), places)),
             Pattern::Sequential => (turn < places).then_some(turn),
         }
     }

@@ -9,6 +9,7 @@ use twinvol_rig::{Node, PATIENCE};
 
 use super::{phase, seconds};
 use crate::forged::{self, Past, Split};
+use crate::lived_in;
 use crate::load::{Endpoint, Spec, check, now};
 use crate::report::Measure::Lower;
 use crate::report::{Report, Sheet};
@@ -47,12 +48,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let size_bytes = args.gib << 30;
     let data_bytes = 3 * bytes_of(args.seconds.as_secs() * u64::from(DEPOT_RATE));
-    let forged = |split| {
-        let depot =
-            forged::depot(subject, size_bytes, data_bytes, &Past { split, ..args.past.clone() });
-        eprintln!("{:4} s: the pair is forged", now().as_secs());
-        depot
-    };
+    let make = if subject.volume.lap_share > 0.0 { lived_in::depot } else { forged::depot };
+    let forged =
+        |split| make(subject, size_bytes, data_bytes, &Past { split, ..args.past.clone() });
     let has = |case| args.cases.contains(&case);
     if has(Case::Crash) || has(Case::Meeting) {
         let (depot, sheet) = (forged(args.past.split)?, &mut report.sheet(&subject.name, "large"));

@@ -4,6 +4,7 @@ pub(crate) mod aged;
 pub(crate) mod cycle;
 pub(crate) mod full;
 pub(crate) mod large;
+pub(crate) mod lived_in;
 pub(crate) mod load;
 pub(crate) mod peak;
 pub(crate) mod peers;

@@ -1,0 +1,57 @@
+//! A full volume that has been under even writes for years: a [forged] one, caught with its log full
+//! and its sweep at block 0.
+//!
+//! Whatever the sweep will read or overwrite is really on the disk, since holes would measure something
+//! else. For a whole lap of 4 TiB that takes 75 GB. With less room, it is the first part of the lap.
+
+use anyhow::Result;
+use twinvol_store::{BlockSet, Forgery};
+
+use crate::forged::{self, Past, Stopped};
+use crate::load::{BLOCK_BYTES, DATABASE_BLOCKS, now, scatter};
+use crate::setup::{Depot, Subject, bytes_of};
+
+/// A lap of the sweep, by the volume's blocks: the log that it takes, and the writes in that.
+const BLOCKS_PER_LOG_BLOCK: u64 = 146;
+const BLOCKS_PER_WRITE: u64 = 205;
+
+/// Like [`forged::depot`]. A node in memory has holes for all of it, which cost the same there.
+#[expect(clippy::cast_possible_truncation, reason = "a share of a count of blocks")]
+pub(crate) fn depot(
+    subject: &Subject,
+    size_bytes: u64,
+    data_bytes: u64,
+    past: &Past,
+) -> Result<Depot> {
+    let fixed_bytes = forged::metadata_bytes(size_bytes) + bytes_of(DATABASE_BLOCKS) + data_bytes;
+    let mut depot = subject.depot(size_bytes, fixed_bytes)?;
+    let blocks = size_bytes / BLOCK_BYTES as u64;
+    let (log_blocks, places) = (blocks / BLOCKS_PER_LOG_BLOCK, blocks / BLOCKS_PER_WRITE);
+    // Each write in the log has a spare slot reserved for it.
+    let lap_bytes = bytes_of(log_blocks + 2 * places);
+    let room = depot.free_bytes_each()?.saturating_sub(fixed_bytes);
+    let share = (room as f64 / lap_bytes as f64).min(subject.volume.lap_share).min(1.0);
+    let [reach, log_blocks] = [blocks, log_blocks].map(|it| (it as f64 * share) as u32);
+
+    let all = (0..places).map(|place| scatter(place, blocks) as u32);
+    let mut written = Vec::from_iter(all.filter(|&it| it < reach));
+    written.sort_unstable();
+    let mut rng = fastrand::Rng::with_seed(0);
+    let unswept = written.iter().copied().filter(|&it| rng.u64(..blocks) >= it.into());
+    let (recent, filled) = (BlockSet::from_iter(unswept), DATABASE_BLOCKS as u32);
+    let warm = BlockSet::from_iter(written).without(&(0..filled).into());
+
+    forged::live_through(&depot, past)?;
+    forged::forge(&depot, |side, store: &Stopped| {
+        let forgery = Forgery { recent: recent.clone(), log_blocks, ..past.forgery(side, store)? };
+        Ok(match subject.in_memory.contains(&side) {
+            true => forgery,
+            false => {
+                Forgery { warm: warm.clone(), warm_homes: filled, is_log_warm: true, ..forgery }
+            }
+        })
+    })?;
+    eprintln!("{:4} s: the pair is lived in, for {share:.2} of a lap", now().as_secs());
+    depot.warm_places = Some(places);
+    Ok(depot)
+}
