@@ -9,7 +9,7 @@ use crate::peer::PeerView;
 
 /// No tip has more.
 const MAX_WRITE_NUMBERS: usize = 64;
-/// See `may_have_told_watermark`.
+/// See `may_have_shown_writes`.
 const TOLD_AT_EACH_END: usize = 8;
 
 impl dyn Keeper {
@@ -28,10 +28,10 @@ impl dyn Keeper {
         if is_first { self.save_memo() } else { self.save_memo_soon() }
     }
 
-    /// The peer may have heard this node's watermark, and watch it. That would pass for lost, if the history
-    /// forgot that the volume has it.
-    pub fn may_have_told_watermark(&mut self) {
-        let news = self.history().lacking(self.disk().told, &self.watermark());
+    /// The peer may have heard this node's watermark or its tip, and watch that or rely on it. It would
+    /// pass for lost, if the history forgot that the volume has it.
+    pub fn may_have_shown_writes(&mut self) {
+        let news = self.history().lacking(self.disk().told, &self.watermark().union(self.tip()));
         let mut told = Vec::from_iter(self.memo().watched_by_peer.union(&news).write_numbers());
         // The peer is known to have had the oldest, and is likeliest to have the newest.
         if told.len() > 2 * TOLD_AT_EACH_END {
@@ -40,9 +40,10 @@ impl dyn Keeper {
         self.set_watched_by_peer(told.into_iter().collect());
     }
 
-    /// From its hello. It goes on watching what it `misses`, if it stops before it has saved our watermark.
-    pub fn hear_what_peer_watches(&mut self, misses: &Tip, our_watermark: &Tip) {
-        let news = self.history().lacking(self.disk().told, our_watermark);
+    /// From its hello. It goes on watching what it `misses`, if it stops before it has saved what our own
+    /// hello has `shown`, or what was written since.
+    pub fn hear_what_peer_watches(&mut self, misses: &Tip, shown: &Tip) {
+        let news = self.history().lacking(self.disk().told, &shown.union(self.tip()));
         self.set_watched_by_peer(self.bounded(misses).union(&news));
     }
 

@@ -70,17 +70,3 @@ fn shrinking_leaves_only_what_a_failure_needs() {
     let (_, failures) = judge(|| story.play(story.seed, false));
     assert_eq!(story.shrink(&failures[0], 2, Duration::from_secs(3600)).steps, ["catch fire"]);
 }
-
-/// An open bug. The story rests on fine timing, and about one of its neighbours in a hundred shows it.
-#[test]
-#[should_panic = "a loss that is none"]
-fn flaps_that_outrun_the_history_raise_no_false_loss() {
-    let story: Story =
-        include_str!("../stories/rare/flaps-outrun-the-history.txt").parse().unwrap();
-    for seed in 0..3000 {
-        let (_, failures) = judge(|| story.vary(seed).play(seed, false));
-        assert!(failures.iter().all(|it| it.grade != Grade::Grave), "neighbour {seed}");
-        let is_shown = failures.iter().any(|it| it.kind.contains("nobody replaced a disk"));
-        assert!(!is_shown, "neighbour {seed} reports a loss that is none");
-    }
-}

@@ -128,7 +128,8 @@ impl<'a> Hellos<'a> {
         if both_have_disks {
             theirs.copies.hear_released_versions(versions, &peer)?;
         }
-        versions.memo_mut().hear_what_peer_watches(peer.misses, &ours.memo.watermark);
+        let shown = ours.memo.watermark.union(&ours.volume.tip);
+        versions.memo_mut().hear_what_peer_watches(peer.misses, &shown);
         let mut must_meet_again = false;
         if both_have_disks {
             theirs.copies.hear(versions, &ours.copies)?;

@@ -234,6 +234,31 @@ fn a_sale_that_the_peer_has_only_heard_of_does_not_come_to_pass_for_lost() {
     }
 }
 
+/// The seller's hello does not name that sale. The peer hears of it afterwards, and not of the next.
+#[test]
+fn a_sale_made_during_a_meeting_does_not_come_to_pass_for_lost() {
+    for steps in (0..120u32).step_by(4) {
+        let mut pair = forgetful_pair(steps.into());
+        pair.split_writing(A, &[8], &[]);
+        pair.power_cycle(A);
+        pair.run_for(millis(5000));
+        pair.heal_until_dialled();
+        pair.pause(B, true);
+        pair.write(A, 7);
+        pair.pause(B, false);
+        for step in 0..steps {
+            if step % 8 == 0 {
+                pair.begin_write(A, 10 + step / 8);
+            }
+            pair.step(millis(u64::MAX));
+        }
+        pair.cut_link();
+        pair.write(A, 6);
+        pair.separate();
+        assert_no_loss_once_the_history_has_turned_over(&mut pair);
+    }
+}
+
 #[test]
 fn a_sale_that_was_told_to_a_peer_without_a_disk_does_not_come_to_pass_for_lost() {
     for seed in 0..10 {
