@@ -20,7 +20,7 @@ use nix::libc;
 use rustix::fs::{Advice, FallocateFlags, IFlags, XattrFlags};
 use rustix::io::Errno;
 use twinvol_admin::report::health::{self, Finding};
-use twinvol_host::disk::shared_ranges;
+use twinvol_host::disk::{shared_ranges, shared_within};
 use twinvol_host::units::size;
 use twinvol_store::disk::File;
 
@@ -128,6 +128,13 @@ fn slices(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
         .map(move |index| start.max(index * SLICE_BYTES)..end.min((index + 1) * SLICE_BYTES))
 }
 
+/// The store may have punched some of it out since the survey, and unsharing a hole would fill it.
+fn unshare_slice(file: &fs::File, slice: Range<u64>) -> rustix::io::Result<()> {
+    let mode = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
+    let shared = shared_within(file, slice).map_err(|_| Errno::IO)?;
+    shared.iter().try_for_each(|it| rustix::fs::fallocate(file, mode, it.start, it.end - it.start))
+}
+
 impl Worker {
     fn run(mut self, looking: &Sender<()>) {
         let mut pause = Duration::ZERO;
@@ -228,8 +235,7 @@ impl Worker {
                 if self.refused.contains(&name) {
                     continue;
                 }
-                let mode = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
-                match rustix::fs::fallocate(file, mode, slice.start, bytes) {
+                match unshare_slice(file, slice.clone()) {
                     Ok(()) => {}
                     Err(Errno::NOSPC | Errno::DQUOT | Errno::INTR) => return false,
                     Err(_) => _ = self.refused.insert(name),

@@ -94,7 +94,7 @@ pub struct Lock {
 pub struct Space {
     /// The file system that holds the store.
     pub disk_bytes: u64,
-    /// The lengths of the store's files, which never shrink.
+    /// What the store's files take of it.
     pub store_bytes: u64,
     /// Free on the file system, plus free inside the store.
     pub room_bytes: u64,
@@ -121,6 +121,10 @@ impl Directory {
         self.path.join(DATA)
     }
 
+    fn store_files(&self) -> [PathBuf; disk::File::ALL.len()] {
+        disk::File::ALL.map(|file| self.data().join(file.name()))
+    }
+
     pub fn audit_log(&self) -> PathBuf {
         self.path.join(AUDIT_LOG)
     }
@@ -141,8 +145,7 @@ impl Directory {
 
     /// `rsync --inplace` without times leaves a trace only in the memo, and the next save wipes that out.
     fn check_times(&self, files: &mut Files, writable: bool) {
-        let blocks = self.data().join(twinvol_store::disk::File::Blocks.name());
-        let beside = || memo::MemoFile::overwritten_beside(self.memo(), &blocks);
+        let beside = || memo::MemoFile::overwritten_beside(self.memo(), &self.store_files());
         if let Some(at) = memo::MemoFile::overwritten_at(self.memo()).or_else(beside) {
             files.break_seal(&self.data(), at, writable);
         }

@@ -17,7 +17,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
-use twinvol_store::disk;
 
 use super::memo::{self, MemoFile};
 use super::{Directory, STOPPED, sync_directory};
@@ -73,8 +72,7 @@ impl Directory {
             let it = path.metadata().ok()?;
             Some(format!("{} {} {}.{:09}\n", birth(&it)?, it.len(), it.mtime(), it.mtime_nsec()))
         };
-        let store = disk::File::ALL.map(|file| self.data().join(file.name()));
-        store.into_iter().chain([self.memo()]).map(line).collect()
+        self.store_files().into_iter().chain([self.memo()]).map(line).collect()
     }
 }
 

@@ -1,4 +1,5 @@
-//! Which parts of a file share their space with another file, as after `cp --reflink` or a snapshot.
+//! Which parts of a file share their space with another file, as after `cp --reflink` or a snapshot,
+//! and which are only reserved.
 
 #![allow(unsafe_code)]
 
@@ -10,6 +11,7 @@ use rustix::ioctl::{Opcode, Updater, opcode};
 
 /// These are from `linux/fiemap.h`.
 const FS_IOC_FIEMAP: Opcode = opcode::read_write::<Header>(b'f', 11);
+const EXTENT_UNWRITTEN: u32 = 0x800;
 const EXTENT_SHARED: u32 = 0x2000;
 const EXTENTS_PER_CALL: u32 = 256;
 
@@ -43,24 +45,38 @@ struct Map {
 
 /// In order, and joined where they touch.
 pub fn shared_ranges(file: &File) -> io::Result<Vec<Range<u64>>> {
-    let (mut shared, mut start) = (Vec::<Range<u64>>::new(), 0);
+    ranges_with(EXTENT_SHARED, file, 0..u64::MAX)
+}
+
+/// The same, within these bytes.
+pub fn shared_within(file: &File, bytes: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    ranges_with(EXTENT_SHARED, file, bytes)
+}
+
+/// What has its space, and has never been written.
+pub(super) fn reserved_ranges(file: &File) -> io::Result<Vec<Range<u64>>> {
+    ranges_with(EXTENT_UNWRITTEN, file, 0..u64::MAX)
+}
+
+fn ranges_with(flag: u32, file: &File, bytes: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let (mut found, Range { mut start, end }) = (Vec::<Range<u64>>::new(), bytes);
     loop {
-        let header =
-            Header { start, length: u64::MAX, extent_count: EXTENTS_PER_CALL, ..Header::default() };
+        let (length, extent_count) = (end - start, EXTENTS_PER_CALL);
+        let header = Header { start, length, extent_count, ..Header::default() };
         let mut map = Map { header, extents: [Extent::default(); _] };
         // SAFETY: `Map` has the kernel's layout, and room for as many extents as its header says.
         unsafe { rustix::ioctl::ioctl(file, Updater::<FS_IOC_FIEMAP, _>::new(&mut map)) }?;
         for extent in &map.extents[..map.header.mapped_extents as usize] {
-            let range = extent.logical.max(start)..extent.logical + extent.length;
+            let range = extent.logical.max(start)..end.min(extent.logical + extent.length);
             start = range.end;
-            match shared.last_mut() {
-                _ if extent.flags & EXTENT_SHARED == 0 => {}
+            match found.last_mut() {
+                _ if extent.flags & flag == 0 => {}
                 Some(last) if last.end == range.start => last.end = range.end,
-                _ => shared.push(range),
+                _ => found.push(range),
             }
         }
-        if map.header.mapped_extents < EXTENTS_PER_CALL {
-            return Ok(shared);
+        if map.header.mapped_extents < EXTENTS_PER_CALL || start == end {
+            return Ok(found);
         }
     }
 }

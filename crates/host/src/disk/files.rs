@@ -51,9 +51,12 @@ fn is_backdated(metadata: &fs::Metadata) -> bool {
     })
 }
 
-/// `rsync --inplace` skips the seal. The next write wipes out its trace, so the seal must keep that.
-fn has_passed_seal(blocks: &fs::Metadata, sealed: Duration) -> bool {
-    is_backdated(blocks) && sealed < changed_at(blocks)
+/// When the last of these files was restored, if that was after the seal's last change.
+///
+/// `rsync --inplace` skips the seal, and every other file that has not changed: one write changes only
+/// the log. The next write wipes out that trace, so the seal must keep it.
+fn past_seal(files: &[fs::Metadata], sealed: Duration) -> Option<Duration> {
+    files.iter().filter(|it| is_backdated(it)).map(changed_at).max().filter(|&at| sealed < at)
 }
 
 fn open_seal(directory: &Path, options: &mut OpenOptions) -> io::Result<fs::File> {
@@ -114,9 +117,9 @@ impl Files {
     pub fn open(directory: &Path, writable: bool) -> io::Result<Files> {
         let mut files =
             Files::with(directory, OpenOptions::new().read(true).write(writable), writable)?;
-        let blocks = files.get(File::Blocks).metadata()?;
-        if files.sealed.is_some_and(|at| has_passed_seal(&blocks, at)) {
-            files.sealed = Some(if writable { reseal(directory)? } else { changed_at(&blocks) });
+        let found = files.files.iter().map(fs::File::metadata).collect::<io::Result<Vec<_>>>()?;
+        if let Some(at) = files.sealed.and_then(|sealed| past_seal(&found, sealed)) {
+            files.sealed = Some(if writable { reseal(directory)? } else { at });
         }
         // A start may have been killed between the rename of such a copy and its sync.
         if writable && files.files.iter().any(is_copy) {
@@ -135,7 +138,8 @@ impl Files {
     /// Does to the seal what opening the files now would do. Returns whether that has changed it.
     pub fn update_seal(directory: &Path) -> io::Result<bool> {
         let sealed = changed_at(&directory.join(SEAL).symlink_metadata()?);
-        let is_due = has_passed_seal(&directory.join(File::Blocks.name()).metadata()?, sealed);
+        let found = File::ALL.iter().map(|file| directory.join(file.name()).metadata());
+        let is_due = past_seal(&found.collect::<io::Result<Vec<_>>>()?, sealed).is_some();
         if is_due {
             reseal(directory)?;
         }

@@ -20,7 +20,7 @@ use mio::Waker;
 use serde::{Deserialize, Serialize};
 use twinvol_store::disk::File;
 
-pub use self::extents::shared_ranges;
+pub use self::extents::{shared_ranges, shared_within};
 pub use self::files::changed_at;
 pub(crate) use self::files::lacks;
 pub use self::files::{Files, SEAL};

@@ -1,20 +1,23 @@
 //! Replacing files that btrfs copies on write with ones that it overwrites in place.
 //!
 //! `cp` does not keep `NOCOW`, and btrfs takes that only for an empty file. So each such file is copied,
-//! and the copy is synced and renamed over it. The two have the same bytes, and nothing is written to the
-//! store meanwhile, so whichever of them a crash leaves is the same store.
+//! and the copy is synced and renamed over it. The two have the same bytes and holes, and nothing is
+//! written to the store meanwhile, so whichever of them a crash leaves is the same store.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::time::SystemTime;
 
 use nix::libc;
-use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
+use rustix::fs::{AtFlags, FallocateFlags, IFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
+use twinvol_store::BLOCK_BYTES;
 use twinvol_store::disk::{Disk, File, LOG_WRITERS, Op};
 
+use super::extents::reserved_ranges;
 use super::files::{Files, add_flag};
 use super::identity::{STANDS_FOR, birth, identity_of};
 use crate::units::size;
@@ -65,7 +68,7 @@ impl Files {
                 // By a daemon that was killed, while this one waited for the file's lock.
                 return Err(io::Error::other("a file was replaced meanwhile; start again"));
             }
-            left += found.len();
+            left += found.blocks() * 512;
         }
         log!("btrfs needs free space for each write to this store; copying its {}", size(left));
         for file in due {
@@ -124,13 +127,20 @@ impl Files {
         }
         let _ = add_flag(&draft, OFlags::NOATIME);
 
-        for offset in (0..old.len()).step_by(STEP_BYTES) {
-            ensure_room(*left)?;
-            let read = Op::Read { file, offset, bytes: STEP_BYTES };
-            let bytes = self.run(read).map_err(io::Error::other)?;
-            // Zeros too: the store has looked for holes already, and counts on having the rest.
-            draft.write_all_at(&bytes, offset)?;
-            *left = left.saturating_sub((old.len() - offset).min(STEP_BYTES as u64));
+        let mut take = |bytes| ensure_room(*left).map(|()| *left = left.saturating_sub(bytes));
+        for Range { start, end } in reserved_ranges(self.get(file))? {
+            take(end - start)?;
+            rustix::fs::fallocate(&draft, FallocateFlags::empty(), start, end - start)?;
+        }
+        let (mut start, length) = (0, old.len().next_multiple_of(BLOCK_BYTES as u64));
+        for hole in self.holes(file).into_iter().chain(std::iter::once(length..length)) {
+            for offset in (start..hole.start).step_by(STEP_BYTES) {
+                let bytes = STEP_BYTES.min((hole.start - offset).try_into().unwrap_or(usize::MAX));
+                take(bytes as u64)?;
+                let read = self.run(Op::Read { file, offset, bytes });
+                draft.write_all_at(&read.map_err(io::Error::other)?, offset)?;
+            }
+            start = hole.end.next_multiple_of(BLOCK_BYTES as u64);
         }
         draft.set_len(old.len())?;
 

@@ -129,12 +129,13 @@ impl MemoFile {
             .filter(|&at| is_after(at, sequence) && !is_vouched_for(&path, &file, sequence))
     }
 
-    /// When `other` was written, if that and some change to the memo's file were both after its last
-    /// save. A restore may have kept the memo's times, and not that file's.
-    pub(crate) fn overwritten_beside(path: PathBuf, other: &Path) -> Option<Duration> {
+    /// When the last of the `others` was written, if that and some change to the memo's file were both
+    /// after its last save. A restore may have kept the memo's times, and not that file's.
+    pub(crate) fn overwritten_beside(path: PathBuf, others: &[PathBuf]) -> Option<Duration> {
         let sequence = last_sequence(&path)?;
         unexplained_change(&path, sequence)?;
-        written_at(&other.metadata().ok()?).filter(|&at| is_after(at, sequence))
+        let times = others.iter().filter_map(|other| written_at(&other.metadata().ok()?));
+        times.max().filter(|&at| is_after(at, sequence))
     }
 
     /// Whether its times would make a start take it for one.
