@@ -773,7 +773,7 @@ impl EventLoop {
             findings,
             state_since_unix_seconds: Some(self.observers.state_since_unix_seconds()),
             space: None,
-            overhead_bytes: self.node.overhead_bytes(),
+            spare_bytes: self.node.spare_bytes(),
             had_volume: self.node.had_volume(),
             service: self.service.status(),
             memo_shares_disk: self.memo_shares_disk,

@@ -116,15 +116,15 @@ impl Meter {
         since.is_some_and(|since| since.elapsed() > PATIENCE)
     }
 
-    /// Waits for a new reading, but not for long. `used_bytes` is what of `blocks` is not free.
-    pub(super) fn space(&self, used_bytes: u64) -> Option<Space> {
+    /// Waits for a new reading, but not for long. `spare_bytes` is the room inside the files.
+    pub(super) fn space(&self, spare_bytes: u64) -> Option<Space> {
         if self.is_stuck() {
             return None;
         }
         let (asker, answer) = mpsc::channel();
         self.requests.try_send(Some(asker)).ok()?;
         let space = answer.recv_timeout(PATIENCE).ok()?;
-        Some(Space { room_bytes: space.room_bytes.saturating_sub(used_bytes), ..space })
+        Some(Space { room_bytes: space.room_bytes + spare_bytes, ..space })
     }
 }
 
@@ -136,14 +136,13 @@ fn measure(data: &Path, reserve: &SharedReserve) -> io::Result<Event> {
     })
 }
 
-/// As if the store held nothing.
+/// Without the room inside the files.
 fn space(data: &Path) -> io::Result<Space> {
-    let length = |file: File| fs::metadata(data.join(file.name())).map(|it| it.len());
     let taken = |file: File| fs::metadata(data.join(file.name())).map(|it| it.blocks() * 512);
     let found = rustix::fs::statvfs(data)?;
     Ok(Space {
         disk_bytes: found.f_blocks * found.f_frsize,
         store_bytes: File::ALL.into_iter().map(taken).sum::<io::Result<_>>()?,
-        room_bytes: found.f_bavail * found.f_frsize + length(File::Blocks)?,
+        room_bytes: found.f_bavail * found.f_frsize,
     })
 }

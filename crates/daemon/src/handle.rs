@@ -94,7 +94,7 @@ impl Handle {
     /// Adds to a report of the event loop's what would be too slow to find there.
     pub(crate) fn complete(&self, mut report: Report) -> Report {
         let meter = self.meter.lock().expect("nothing panics with it").clone();
-        report.space = meter.space(report.status.used_bytes + report.overhead_bytes);
+        report.space = meter.space(report.spare_bytes);
         report.findings.extend(self.ports.findings());
         report.findings.extend(self.nbd_tls.as_ref().and_then(Certificates::finding));
         report.findings.extend(meter.no_reserve.finding());

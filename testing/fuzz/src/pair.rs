@@ -258,7 +258,7 @@ impl Pair {
             twinvol_admin::report::summary::render(&Report {
                 status: node.status(),
                 version: String::new(),
-                overhead_bytes: 0,
+                spare_bytes: 0,
                 key: key.parse().unwrap(),
                 trusted_keys: Default::default(),
                 uri: String::new(),

@@ -62,9 +62,9 @@ pub struct Report {
     /// `None` unless either node is known to have one.
     #[serde(default)]
     pub service: Option<twinvol_service::Status>,
-    /// What of the length of the file `blocks` is neither data nor room.
+    /// The room inside the store's files.
     #[serde(skip)]
-    pub overhead_bytes: u64,
+    pub spare_bytes: u64,
     #[serde(skip)]
     pub requests: Requests,
     #[serde(skip)]
