@@ -23,6 +23,7 @@ mod node;
 mod pair;
 pub mod plot;
 mod process;
+mod stamps;
 mod threads;
 mod usage;
 

@@ -40,6 +40,12 @@ pub struct Node {
     daemon: Mutex<Option<Process>>,
 }
 
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
 /// Setting up, and commands.
 impl Node {
     pub fn new(settings: Settings) -> Node {
@@ -176,6 +182,7 @@ impl Node {
 
     /// SIGKILL, if it is running. Returns once the process is gone.
     pub fn kill(&self) {
+        self.note_stamp();
         let daemon = self.daemon().take();
         drop(daemon);
     }
@@ -183,6 +190,7 @@ impl Node {
     /// SIGKILL without waiting, for a daemon that cannot die until its disk lets go of it.
     /// Follow with [`kill`](Self::kill).
     pub fn begin_kill(&self) {
+        self.note_stamp();
         self.daemon().iter_mut().for_each(Process::kill);
     }
 

@@ -244,13 +244,8 @@ impl Pair {
         }
         Ok(dir)
     }
-}
 
-impl Drop for Pair {
-    fn drop(&mut self) {
-        if !std::thread::panicking() {
-            return;
-        }
+    fn show_logs(&self) {
         for node in self.nodes() {
             let Settings { name, .. } = &node.settings;
             eprintln!("---- {name}'s log ends (exit: {:?})", node.exit_status());
@@ -259,5 +254,14 @@ impl Drop for Pair {
         if let Ok(dir) = self.keep_logs() {
             eprintln!("---- the whole logs are in {}", dir.display());
         }
+    }
+}
+
+impl Drop for Pair {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.show_logs();
+        }
+        self.nodes().into_iter().for_each(Node::retire);
     }
 }

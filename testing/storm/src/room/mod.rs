@@ -57,6 +57,12 @@ pub(crate) struct Room {
     watches_machine: bool,
 }
 
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.node.retire();
+    }
+}
+
 fn overlaps(spells: &[Range<f64>], span: Range<f64>) -> bool {
     let next = spells.partition_point(|spell| spell.end <= span.start);
     spells.get(next).is_some_and(|spell| spell.start <= span.end)
