@@ -55,7 +55,8 @@ pub(super) fn size(node: &Node, at: f64) -> Option<Size> {
     for file in fs::read_dir(node.settings.dir.join("data")).ok()?.flatten() {
         let bytes = file.metadata().ok()?.blocks() * 512;
         size.disk_bytes += bytes;
-        size.metadata_bytes += if file.file_name() == "blocks" { 0 } else { bytes };
+        let holds_data = ["blocks", "log"].iter().any(|&name| file.file_name() == name);
+        size.metadata_bytes += if holds_data { 0 } else { bytes };
     }
     Some(size)
 }
