@@ -8,6 +8,7 @@ use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
 
 use crate::failed_disk::{put_data_in, with_data_in};
 use crate::support::*;
+use crate::sweeping::with_a_short_log;
 
 const NO_SCRUB: &str = "scrub_per_second = '0'";
 
@@ -168,9 +169,10 @@ fn an_unreadable_sector_on_the_source_does_not_take_its_neighbours_with_it() {
 
 #[test]
 fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
-    let pair = depot().config("peer_search = '100ms'").start();
+    let (_disk, pair) = with_a_short_log(Side::B);
     // Two versions of each block, so that a lost record would bring an old one back.
-    let mut record = Record::written(&pair.a, 0..128);
+    let mut record = Record::written(&pair.a, 0..256);
+    sweep(&pair.b);
     pair.b.stop();
     pair.b.start();
     pair.wait_for("connected");
@@ -185,7 +187,7 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
     copy_dir(&data_dir(node), &sound);
     let mut random = fastrand::Rng::with_seed(1);
     let (mut refused, mut survived) = (0, 0);
-    for name in ["blocks", "checkpoint-a", "checkpoint-b"] {
+    for name in store_files() {
         let is_metadata =
             |page: &[u8]| !page.starts_with(b"block ") && page.iter().any(|&b| b != 0);
         let (original, path) = (sound.join(name), data_dir(node).join(name));
@@ -218,8 +220,8 @@ fn a_damaged_block_of_metadata_costs_no_lone_write_and_is_mended_and_reported() 
     let pair = depot().config("peer_search = '100ms'").start();
     pair.b.stop();
     let mut record = Record::default();
-    // A superblock, the first commit in the ring and its parity, and the checkpoint's first frame.
-    let places = [("blocks", 1), ("blocks", 2), ("blocks", 3), ("checkpoint-a", 0)];
+    // A superblock, the first commit in the log and its parity, and the checkpoint's first frame.
+    let places = [("blocks", 1), ("log", 0), ("log", 1), ("checkpoint-a", 0)];
     for (round, (name, block)) in (0..).zip(places) {
         record.write(&pair.a, round * 10..round * 10 + 10);
         wait_for_rest(&pair.a);

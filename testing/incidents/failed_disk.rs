@@ -32,7 +32,9 @@ pub(crate) fn restart_with_holes(pair: &Pair, side: Side) {
     pair.wait_for("connected");
     wait_for_rest(node);
     assert!(node.pause());
-    tool("fallocate", &["--dig-holes", text(&data_dir(node).join("blocks"))]);
+    for name in store_files() {
+        tool("fallocate", &["--dig-holes", text(&data_dir(node).join(name))]);
+    }
     node.resume();
     pair.wait_for("connected");
 }
@@ -211,8 +213,8 @@ fn alone_with_threads() -> (twinvol_rig::Pair, Record) {
 fn a_read_or_write_that_the_kernel_asks_for_again_does_not_fail_the_disk() {
     for error in ["EAGAIN", "ENOMEM", "ECANCELED"] {
         let (pair, mut record) = alone_with_threads();
-        let fault = format!("inject=pread64,pwrite64:error={error}:when=1..3");
-        let tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("blocks"), &fault);
+        let fault = format!("inject=pread64,pwrite64,pwritev2:error={error}:when=1..3");
+        let tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("log"), &fault);
         record.write(&pair.a, 5..15);
         record.assert_on(&pair.a);
         assert!(tracer.count("INJECTED") >= 6);
@@ -227,7 +229,9 @@ fn a_sync_that_the_kernel_asks_for_again_fails_the_disk() {
     let (pair, mut record) = alone_with_threads();
     let mut client = pair.a.client();
     let fault = "inject=fdatasync:error=EAGAIN:when=1";
-    let _tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("blocks"), fault);
-    assert!(record.try_write(&mut client, [1]).is_err());
+    let tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("log"), fault);
+    // A commit is one durable write, and the log is synced when it grows.
+    assert!(record.try_write(&mut client, 0..5000).is_err());
+    assert!(tracer.count("INJECTED") > 0);
     pair.a.wait_for("failed");
 }

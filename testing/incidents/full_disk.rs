@@ -316,7 +316,7 @@ fn the_first_write_after_room_is_made_succeeds() {
 
 /// As a copy does, such as a restore, where there are zeros or space was only reserved.
 fn dig_holes(data: &Path) {
-    for file in ["blocks", "checkpoint-a", "checkpoint-b"].map(|name| data.join(name)) {
+    for file in store_files().map(|name| data.join(name)) {
         let copy = file.with_extension("copy");
         tool("cp", &["--sparse=always", text(&file), text(&copy)]);
         std::fs::rename(copy, file).unwrap();
@@ -364,13 +364,6 @@ fn back_up_by_sharing(disk: &Mount) {
     tool("cp", &["-a", "--reflink=always", text(&disk.join("data")), text(&disk.join("backup"))]);
 }
 
-/// Written, since a full XFS reserves nothing of what it is asked for.
-fn fill_by_writing(disk: &Mount) {
-    let ballast = format!("of={}", text(&disk.join("ballast")));
-    let dd = ["if=/dev/zero", &ballast, "bs=64k", "oflag=direct"];
-    twinvol_rig::run(twinvol_rig::tied_command("dd").args(dd)).refused();
-}
-
 /// A write to an extent that the backup shares needs new space.
 #[test]
 fn a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk() {
@@ -381,7 +374,7 @@ fn a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk() {
     back_up_by_sharing(&disk);
     pair.a.start();
     wait_for_reserve(&pair.a, true);
-    fill_by_writing(&disk);
+    disk.fill_by_writing();
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
@@ -481,7 +474,7 @@ fn a_store_on_btrfs_has_no_reserve_after_a_snapshot_until_it_is_copied() {
     copy_data(&disk, &pair);
     pair.b.stop();
     assert!(!pair.a.status()["findings"].to_string().contains("NO_RESERVE"));
-    fill_by_writing(&disk);
+    disk.fill_by_writing();
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
@@ -495,7 +488,7 @@ fn a_shared_store_on_xfs_takes_overwrites_if_the_disk_fills_before_it_is_copied(
     let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
     assert!(pair.a.pause());
     back_up_by_sharing(&disk);
-    fill_by_writing(&disk);
+    disk.fill_by_writing();
     pair.a.resume();
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
@@ -510,7 +503,7 @@ fn a_store_in_a_btrfs_snapshot_takes_overwrites_on_a_full_disk() {
     let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
     let (root, snapshot) = (disk.join(""), disk.join("snapshot"));
     tool("btrfs", &["subvolume", "snapshot", "-r", text(&root), text(&snapshot)]);
-    fill_by_writing(&disk);
+    disk.fill_by_writing();
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
@@ -627,7 +620,7 @@ fn a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk() {
     let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
     copy_data(&disk, &pair);
     pair.b.stop();
-    fill_by_writing(&disk);
+    disk.fill_by_writing();
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }

@@ -75,6 +75,7 @@ mod starting;
 mod store;
 mod strangers;
 mod suspend;
+mod sweeping;
 mod takeover;
 mod ticket_office;
 mod two_lives;

@@ -157,12 +157,12 @@ fn an_original_disk_that_replaces_its_backup_after_more_sales_keeps_its_last_one
 
 #[test]
 fn a_restore_of_only_some_files_is_refused_or_recognised() {
-    for files in [&["blocks"][..], &["checkpoint-a", "checkpoint-b"]] {
+    for files in [&["blocks"][..], &["checkpoint-a", "checkpoint-b"], &["log"]] {
         let pair = depot().start();
         let mut record = Record::written(&pair.a, 0..1000);
         let backup = back_up(&pair);
-        // More commits than the ring holds, so that the checkpoint moves on too.
-        (0..3000).for_each(|n| record.write(&pair.a, [n % 500]));
+        // More than a start replays from the log, so that the checkpoint moves on too.
+        (0..40).for_each(|_| record.write(&pair.a, 0..500));
         pair.b.stop();
         for name in files {
             let (old, new) = (backup.join("data").join(name), data_dir(&pair.b).join(name));
@@ -290,13 +290,37 @@ fn so_is_one_that_is_copied_without_its_times() {
     });
 }
 
+fn written_files() -> impl Iterator<Item = String> {
+    std::iter::once("memo".into()).chain(store_files().map(|name| format!("data/{name}")))
+}
+
+/// One write changes no other file of the store, so `rsync --inplace` would skip those.
+#[test]
+fn a_restore_that_has_touched_only_the_log_is_recognised() {
+    for keeps_times in [true, false] {
+        let pair = depot().config("peer_search = '100ms'").start();
+        let record = Record::written(&pair.b, 0..100);
+        pair.nodes().iter().for_each(|node| node.kill());
+        std::thread::sleep(A_WHILE);
+        let restore = match keeps_times {
+            true => "touch -m --date=yesterday data/log",
+            false => "touch data/log; chmod u+r memo memo-stamp",
+        };
+        tool("sh", &["-ec", &format!("cd $0; {restore}"), text(&pair.b.settings.dir)]);
+        pair.b.start();
+        assert_critical(&pair.b, "OLD_DISK");
+        pair.a.start();
+        pair.assert_level(&record);
+    }
+}
+
 /// As `rsync --archive --inplace` does.
 #[test]
 fn so_is_one_of_which_only_the_files_that_differ_are_copied() {
     is_recognised_when_copied_over(|from, to| {
         tool("touch", &["--date=yesterday", text(&from.join("data/blocks"))]);
-        for name in ["memo", "data/blocks", "data/checkpoint-a", "data/checkpoint-b"] {
-            tool("cp", &["--archive", text(&from.join(name)), text(&to.join(name))]);
+        for name in written_files() {
+            tool("cp", &["--archive", text(&from.join(&name)), text(&to.join(&name))]);
         }
     });
 }
@@ -304,8 +328,8 @@ fn so_is_one_of_which_only_the_files_that_differ_are_copied() {
 /// As `rsync --recursive --inplace` does.
 pub(crate) fn write_over(from: &std::path::Path, to: &std::path::Path) {
     std::thread::sleep(A_WHILE);
-    for name in ["memo", "data/blocks", "data/checkpoint-a", "data/checkpoint-b"] {
-        tool("cp", &[text(&from.join(name)), text(&to.join(name))]);
+    for name in written_files() {
+        tool("cp", &[text(&from.join(&name)), text(&to.join(&name))]);
     }
 }
 

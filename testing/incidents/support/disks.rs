@@ -149,6 +149,13 @@ impl Mount {
             .refused();
     }
 
+    /// Written, since a full XFS reserves nothing of what it is asked for. It adds to what it has.
+    pub(crate) fn fill_by_writing(&self) {
+        let ballast = format!("of={}", text(&self.join("ballast")));
+        let dd = ["if=/dev/zero", &ballast, "bs=64k", "oflag=direct,append", "conv=notrunc"];
+        run(tied_command("dd").args(dd)).refused();
+    }
+
     /// The kernel closes io_uring's files a little after their process has let go of them.
     fn unmount(&self) -> bool {
         let unmount = || run(tied_command("umount").arg(self.mount_point.path())).succeeded();

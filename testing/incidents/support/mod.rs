@@ -39,7 +39,7 @@ pub(crate) use servers::{Servers, assert_healthy};
 pub(crate) use steps::{
     Incident, NEVER_GIVE_UP, PAUSE, RESUME, assert_writes_wait_for, back_up, diverge_by_turns,
     diverge_without_replicas, let_lead, resolve, restore, roll_back_memo, roll_back_store,
-    snapshot, wait_for_rest,
+    snapshot, sweep, wait_for_rest,
 };
 pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
 pub(crate) use tracer::Tracer;
@@ -97,6 +97,11 @@ pub(crate) fn assert_mentions(text: &str, wanted: &str) {
 /// Where the volume is kept, as opposed to the configuration and keys.
 pub(crate) fn data_dir(node: &Node) -> PathBuf {
     node.settings.dir.join("data")
+}
+
+/// The names of the store's files in there.
+pub(crate) fn store_files() -> impl Iterator<Item = &'static str> {
+    twinvol_store::disk::File::ALL.into_iter().map(|file| file.name())
 }
 
 pub(crate) fn copy_dir(from: &Path, to: &Path) {

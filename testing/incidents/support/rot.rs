@@ -25,8 +25,12 @@ pub(crate) fn pages(path: &Path, wanted: impl Fn(&[u8]) -> bool) -> Vec<u64> {
 
 /// Flips a bit wherever the node's disk holds this block's content.
 pub(crate) fn rot(node: &Node, record: &Record, block: u64) {
-    let (path, content) = (data_dir(node).join("blocks"), record.content(block));
-    let found = pages(&path, |page| page == content);
-    assert!(!found.is_empty(), "block {block} is not on {}'s disk", node.settings.name);
-    found.iter().for_each(|offset| flip_bit(&path, offset + 2000));
+    let (content, mut flipped) = (record.content(block), 0);
+    // In the order in which the sweep moves it.
+    for path in ["log", "blocks"].map(|name| data_dir(node).join(name)) {
+        let found = pages(&path, |page| page == content);
+        found.iter().for_each(|offset| flip_bit(&path, offset + 2000));
+        flipped += found.len();
+    }
+    assert!(flipped > 0, "block {block} is not on {}'s disk", node.settings.name);
 }

@@ -7,7 +7,7 @@ use serde_json::Value;
 use twinvol_rig::nbd::Request;
 use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, wait_until, within};
 
-use super::{BLOCK, FaultyDisk, Record, copy_dir, data_dir, text, tool};
+use super::{BLOCK, FaultyDisk, Record, copy_dir, data_dir, pages, store_files, text, tool};
 
 pub(crate) const PAUSE: &[&str] = &["--pause"];
 pub(crate) const RESUME: &[&str] = &["--resume"];
@@ -180,10 +180,27 @@ pub(crate) fn wait_for_rest(node: &Node) {
     });
 }
 
+/// Returns once all that was written has left `node`'s log. It uses the volume's last MiB, and takes ten
+/// seconds, unless the disk is so small that a few MiB fill the log.
+pub(crate) fn sweep(node: &Node) {
+    let end = node.client().size_bytes() / BLOCK;
+    let last = Record::written(node, [end - 1]).content(end - 1);
+    let is_swept = || !pages(&data_dir(node).join("blocks"), |page| page == last).is_empty();
+    for _ in (0..24).take_while(|_| !is_swept()) {
+        Record::written(node, end - 256..end - 1);
+    }
+    Record::default().trim(node, end - 256..end - 1);
+    wait_until("the log is swept", || {
+        wait_for_rest(node);
+        is_swept()
+    });
+    wait_for_rest(node);
+}
+
 /// Puts the store in `data` back into the node's own files, and leaves no sign of a copy, as when a disk
 /// is rolled back.
 pub(crate) fn roll_back_store(node: &Node, data: &Path) {
-    for name in ["blocks", "checkpoint-a", "checkpoint-b"] {
+    for name in store_files() {
         tool("cp", &["--sparse=always", text(&data.join(name)), text(&data_dir(node))]);
     }
 }
