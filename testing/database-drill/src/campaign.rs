@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use twinvol_drill::disk::FileSystem;
 
 use crate::databases::postgres_programs;
 use crate::depot::Depot;
@@ -41,6 +42,12 @@ pub(crate) struct Plan {
     /// The setting `access`. With `shared` the drill must fail
     #[arg(long)]
     pub(crate) access: Option<String>,
+    /// What the nodes' data disks have
+    #[arg(long, value_enum, default_value = "ext4")]
+    pub(crate) file_system: FileSystem,
+    /// Let each power loss wait up to 15 s, to strike just after a write by the sweep
+    #[arg(long)]
+    pub(crate) aim_at_sweep: bool,
     /// TOML to merge into both nodes' configuration
     #[arg(long, default_value = "hold_grace = '3s'")]
     pub(crate) config: Vec<String>,

@@ -15,6 +15,7 @@ use twinvol_rig::RaiseOnDrop;
 use crate::check::check;
 use crate::content::Value;
 use crate::depot::Depot;
+use crate::disk::FileSystem;
 use crate::load::{Load, Shape};
 use crate::promise::Tally;
 use crate::record::{Ending, NODES, Opening, Round};
@@ -62,6 +63,9 @@ pub struct Plan {
     /// How much of the volume is written and checked
     #[arg(long, default_value_t = 32)]
     pub area_mib: u32,
+    /// What the nodes' disks have
+    #[arg(long, value_enum, default_value = "ext4")]
+    pub file_system: FileSystem,
     /// TOML to merge into both nodes' configuration
     #[arg(long)]
     pub config: Vec<String>,
@@ -131,7 +135,7 @@ impl Campaign<'_> {
         let mut number = 0;
         let mut next = self.draw(&mut rng);
         while let Some(first) = next {
-            let depot = Depot::new(self.plan, rng.u64(..), first.exclusive)?;
+            let depot = Depot::new(self.plan, rng.u64(..), first)?;
             let mut last: Option<Round> = None;
             let mut used = false;
             loop {

@@ -11,8 +11,9 @@ use twinvol_rig::{Pair, Side};
 
 use crate::area::Area;
 use crate::campaign::Plan;
-use crate::disk::{Disk, Platter};
+use crate::disk::{Disk, FileSystem, Platter};
 use crate::record::{Image, NODES, Node, peer};
+use crate::scenario::Scenario;
 use crate::stage::{ExpectedLogs, KnownCopies};
 
 /// The oldest is kept for good, so that some restores reach beyond the nodes' histories.
@@ -25,6 +26,7 @@ pub(crate) struct Depot {
     data_disks: [Mutex<Option<Disk>>; 2],
     pub(crate) disks: [Disk; 2],
     scratch: TempDir,
+    file_system: FileSystem,
     pub(crate) area: Area,
     pub(crate) memory: Mutex<Memory>,
     expected_logs: Mutex<ExpectedLogs>,
@@ -48,10 +50,12 @@ pub(crate) struct Backup {
 }
 
 impl Depot {
-    pub(crate) fn new(plan: &Plan, salt: u64, exclusive: bool) -> Result<Depot> {
+    pub(crate) fn new(plan: &Plan, salt: u64, first: &Scenario) -> Result<Depot> {
+        let file_system = first.file_system.unwrap_or(plan.file_system);
         let scratch = TempDir::with_prefix("twinvol-drill-")?;
         let mount_point = |side: Side| scratch.path().join(side.name());
-        let disks = [Disk::new(&mount_point(Side::A))?, Disk::new(&mount_point(Side::B))?];
+        let disk = |at: PathBuf| Disk::with(file_system, &at, at.with_extension("img"));
+        let disks = [disk(mount_point(Side::A))?, disk(mount_point(Side::B))?];
         let volume_bytes = plan.volume_gib << 30;
         let mut builder = Pair::builder(&plan.twinvol).cuttable().size_bytes(volume_bytes);
         for side in Side::BOTH {
@@ -65,7 +69,7 @@ impl Depot {
         if plan.auto_merge {
             builder = builder.config("auto_merge = true");
         }
-        if exclusive {
+        if first.exclusive {
             builder = builder.config("access = 'exclusive'");
         }
         let pair = builder.init();
@@ -76,6 +80,7 @@ impl Depot {
             pair,
             disks,
             scratch,
+            file_system,
             data_disks: Default::default(),
             area,
             memory,
@@ -124,7 +129,8 @@ impl Depot {
         let disk = &mut *self.data_disk(node);
         disk.take().as_ref().map(Disk::unmount).transpose()?;
         let file = self.scratch.path().join(format!("data-{node}.img"));
-        *disk = wanted.then(|| Disk::with_file(&self.data_dir(node), file)).transpose()?;
+        *disk =
+            wanted.then(|| Disk::with(self.file_system, &self.data_dir(node), file)).transpose()?;
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! Faults of the link, of a node and of a disk, and what each means for the ledger.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::Result;
-use twinvol_drill::disk::{Disk, Health, Platter, Unflushed};
+use twinvol_drill::disk::{Disk, FileSystem, Health, Platter, Unflushed};
 use twinvol_rig::Side;
 
 use super::{Depot, Scratch};
@@ -25,9 +26,13 @@ pub(crate) struct Backup {
     sales: Sales,
 }
 
-pub(super) fn new_disk(scratch: &Scratch, side: Side) -> Result<Disk> {
+pub(super) fn new_disk(file_system: FileSystem, scratch: &Scratch, side: Side) -> Result<Disk> {
     let name = side.name();
-    Disk::with_file(&scratch.join(&format!("{name}/data")), scratch.join(&format!("{name}.img")))
+    Disk::with(
+        file_system,
+        &scratch.join(&format!("{name}/data")),
+        scratch.join(&format!("{name}.img")),
+    )
 }
 
 impl Depot {
@@ -124,6 +129,9 @@ impl Depot {
     /// The servers lose power together, with their offices and whatever their disks have not flushed.
     pub(crate) fn power_loss(&mut self, sides: &[Side]) -> Result<()> {
         let mut mirrored = Vec::new();
+        if self.aims_at_sweep && self.condition(sides[0]) == Condition::Up {
+            self.hang_in_sweep(sides[0])?;
+        }
         for &side in sides {
             self.check_alive(side);
             self.disks[side.index()].set_health(Health::Hung);
@@ -161,6 +169,15 @@ impl Depot {
             self.pair.link().heal();
         }
         sides.iter().try_for_each(|side| self.disks[side.index()].power_on())
+    }
+
+    fn hang_in_sweep(&mut self, side: Side) -> Result<()> {
+        let (disk, data) = (&self.disks[side.index()], self.node(side).settings.dir.join("data"));
+        disk.hang_after_sweep(&data, self.rng.bool(), self.rng.u32(..6))?;
+        if disk.wait_until_hung(Duration::from_secs(15)) {
+            self.reach("power losses in the sweep");
+        }
+        Ok(())
     }
 
     fn check_alive(&mut self, side: Side) {

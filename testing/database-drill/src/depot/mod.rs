@@ -42,6 +42,7 @@ pub(crate) struct Depot {
     pub(crate) ledger: SharedLedger,
     conditions: [Condition; 2],
     link_whole: bool,
+    aims_at_sweep: bool,
     copied_back: Option<CopiedBack>,
     pub(crate) rng: Rng,
     score: Score,
@@ -93,7 +94,8 @@ impl Depot {
         for toml in plan.config.iter().cloned().chain(access) {
             builder = builder.config(&toml);
         }
-        let disks = [faults::new_disk(&scratch, Side::A)?, faults::new_disk(&scratch, Side::B)?];
+        let disk = |side| faults::new_disk(plan.file_system, &scratch, side);
+        let disks = [disk(Side::A)?, disk(Side::B)?];
         let mut depot = Depot {
             offices: [None, None],
             pair: builder.start(),
@@ -102,6 +104,7 @@ impl Depot {
             ledger: SharedLedger::default(),
             conditions: [Condition::Up; 2],
             link_whole: true,
+            aims_at_sweep: plan.aim_at_sweep,
             copied_back: None,
             rng: Rng::with_seed(!seed),
             score: Score::default(),

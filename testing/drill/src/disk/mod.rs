@@ -1,4 +1,4 @@
-//! A real ext4 on a disk that forgets whatever was not flushed, direct writes included.
+//! A real ext4 or XFS on a disk that forgets whatever was not flushed, direct writes included.
 //!
 //! ```text
 //! the node's directory -> ext4 -> loop device -> FUSE file (device) -> memory (medium)
@@ -9,50 +9,59 @@
 //! node is never told of a flush that did not happen. Needs root.
 
 mod device;
+mod file_system;
 mod medium;
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
 
 use device::Device;
 pub use device::Health;
+pub use file_system::FileSystem;
 use medium::Medium;
 pub use medium::{Platter, Unflushed};
 
 const FILLER: &str = "filler";
+/// `data/blocks` begins with them. See `docs/architecture.md`.
+pub(crate) const SUPERBLOCKS: u64 = 2;
 
 pub struct Disk {
     device: Device,
     file: PathBuf,
+    file_system: FileSystem,
     mount_point: PathBuf,
     _session: fuser::BackgroundSession,
 }
 
 impl Disk {
-    /// Formats a new disk and mounts it, using `mount_point.img` as well.
+    /// Formats a new disk with ext4 and mounts it, using `mount_point.img` as well.
     pub fn new(mount_point: &Path) -> Result<Disk> {
         Disk::with_file(mount_point, mount_point.with_extension("img"))
     }
 
     /// `file` is where the kernel is shown the device.
     pub fn with_file(mount_point: &Path, file: PathBuf) -> Result<Disk> {
+        Disk::with(FileSystem::Ext4, mount_point, file)
+    }
+
+    pub fn with(file_system: FileSystem, mount_point: &Path, file: PathBuf) -> Result<Disk> {
         fs::create_dir_all(mount_point)?;
         fs::write(&file, [])?;
         let device = Device::default();
         let session = fuser::spawn_mount(device.clone(), &file, &fuser::Config::default())
             .context("cannot mount FUSE; the drill needs root and /dev/fuse")?;
         let mount_point = mount_point.to_owned();
-        let disk = Disk { device, file, mount_point, _session: session };
-        let extended = "nodiscard,lazy_itable_init,lazy_journal_init";
-        let options = ["-qF", "-b4096", "-N1024", "-m0", "-Jsize=16", "-E", extended];
-        run(Command::new("mkfs.ext4").args(options).arg(&disk.file))?;
+        let disk = Disk { device, file, file_system, mount_point, _session: session };
+        run(file_system.mkfs().arg(&disk.file))?;
         disk.mount()?;
         Ok(disk)
     }
@@ -92,15 +101,20 @@ impl Disk {
         })
     }
 
-    /// Arranges a hang `flushes` after the next write to the first `blocks` of one of the files.
-    pub fn hang_after_write_to(&self, files: &[PathBuf], blocks: u64, flushes: u32) -> Result<()> {
+    /// Arranges a hang `flushes` after the next write to these `blocks` of one of the files.
+    pub fn hang_after_write_to(
+        &self,
+        files: &[PathBuf],
+        blocks: Range<u64>,
+        flushes: u32,
+    ) -> Result<()> {
         let output = Command::new("filefrag").args(["-e", "-b4096"]).args(files).output()?;
         let extent = |line: &str| {
             let numbers = line.split([':', '.', ' ']).filter(|word| !word.is_empty()).take(6);
             let numbers: Vec<u64> = numbers.map(|word| word.parse().ok()).collect::<Option<_>>()?;
             let [_, logical, _, physical, _, length] = numbers[..] else { return None };
-            let length = length.min(blocks.checked_sub(logical)?);
-            Some(physical * 4096..(physical + length) * 4096)
+            let at = |block: u64| (physical + length.min(block.saturating_sub(logical))) * 4096;
+            Some(at(blocks.start)..at(blocks.end)).filter(|it| !it.is_empty())
         };
         let ranges: Vec<_> =
             String::from_utf8_lossy(&output.stdout).lines().filter_map(extent).collect();
@@ -110,14 +124,25 @@ impl Disk {
         Ok(())
     }
 
+    /// The same for a write by the sweep of the store in `data`: to its map, or else to its slots.
+    pub fn hang_after_sweep(&self, data: &Path, to_map: bool, flushes: u32) -> Result<()> {
+        let (name, first) = if to_map { ("map", 0) } else { ("blocks", SUPERBLOCKS) };
+        self.hang_after_write_to(&[data.join(name)], first..u64::MAX, flushes)
+    }
+
     /// Takes all the free space, until [`Disk::make_room`].
     pub fn fill(&self) -> Result<()> {
-        let filler = self.mount_point.join(FILLER);
-        // It fails, having taken what there is.
-        let output = Command::new("fallocate").args(["-l", "8G"]).arg(&filler).output()?;
-        ensure!(!output.status.success() && filler.exists(), "cannot fill the disk: {output:?}");
+        let filler = fs::File::create(self.mount_point.join(FILLER))?;
+        let take = |bytes| {
+            let end = filler.metadata()?.len().cast_signed();
+            anyhow::Ok(fallocate(&filler, FallocateFlags::empty(), end, bytes).is_ok())
+        };
+        // What it is refused, ext4 takes a part of, and XFS may not.
+        for power in (12..=33).rev() {
+            while take(1 << power)? {}
+        }
         // Or the next power loss would make room.
-        Ok(fs::File::open(filler)?.sync_all()?)
+        Ok(filler.sync_all()?)
     }
 
     /// As [`Disk::fill`], but for `bytes`.
@@ -169,7 +194,7 @@ impl Disk {
         let output = Command::new("losetup").args(["--find", "--show"]).arg(&self.file).output()?;
         ensure!(output.status.success(), "no loop device: {output:?}");
         let device = String::from_utf8(output.stdout)?;
-        let options = ["-t", "ext4", "-o", "noinit_itable", device.trim_end()];
+        let options = [self.file_system.mount_options(), &[device.trim_end()]].concat();
         let mounted = run(Command::new("mount").args(options).arg(&self.mount_point));
         // While it is mounted, this only makes it go with the mount.
         run(Command::new("losetup").args(["--detach", device.trim_end()]))?;

@@ -12,13 +12,14 @@ use super::backups::find_on_both;
 use super::{Cast, await_two_disks, check_answers_nothing, separate};
 use crate::area::bytes;
 use crate::booth::Booth;
+use crate::disk::SUPERBLOCKS;
 use crate::promise::Promise;
 use crate::record::{Node, What, peer};
 use crate::stage::Stage;
 
 const BLOCK_BYTES: usize = 4096;
-/// `data/blocks` begins with two superblocks and the commit ring. See `docs/architecture.md`.
-const RING: std::ops::Range<usize> = 2..2050;
+/// Each cell of the map has its own parity.
+const CELL_BLOCKS: usize = 64;
 
 /// The only disk with some sales cannot read them while its peer fetches them, and then can again.
 pub(super) fn read_errors(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -50,10 +51,19 @@ fn find_without(stage: &Stage, node: Node, booth: &Booth) -> Result<()> {
     booth.find_all(peer(node), Promise::OutlastsDamage)
 }
 
+/// Until then all of a new pair's data is in the log.
+fn await_sweep(stage: &Stage, node: Node) -> Result<()> {
+    let map = stage.depot.data_dir(node).join("map");
+    let is_swept = || fs::read(&map).ok()?.iter().any(|&byte| byte != 0).then_some(());
+    stage.insist(Promise::Settles, "a sweep", is_swept)
+}
+
 /// `data/` is moved with a copy that stops part of the way, and that may have its full length.
 pub(super) fn cut_short(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, booth) = (cast.victim, &Booth::new(stage));
     let (data, process) = (stage.depot.data_dir(victim), stage.depot.node(victim));
+    let name = ["blocks", "log", "map"][stage.below(3)];
+    await_sweep(stage, victim)?;
     booth.sell(cast.writer, 2000)?;
     await_two_disks(stage)?;
     // A start checks the data of the last commits anyway, unless the node had come to rest.
@@ -61,14 +71,14 @@ pub(super) fn cut_short(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.kill(victim)?;
     stage.recorder.event(What::SetBack(victim), || {
         stage.depot.copy_data_in(victim)?;
-        let blocks = File::options().write(true).open(data.join("blocks"))?;
-        let length = blocks.metadata()?.len();
-        let arrived = stage.below(bytes(stage.depot.area.sectors()) as usize / BLOCK_BYTES);
-        blocks.set_len(((RING.end + arrived) * BLOCK_BYTES) as u64)?;
+        let file = File::options().write(true).open(data.join(name))?;
+        let length = file.metadata()?.len();
+        let most = length.min(bytes(stage.depot.area.sectors()).into()) / BLOCK_BYTES as u64;
+        file.set_len(stage.rng.borrow_mut().u64(SUPERBLOCKS..most) * BLOCK_BYTES as u64)?;
         if !stage.one_in(3) {
-            blocks.set_len(length)?;
+            file.set_len(length)?;
         }
-        anyhow::Ok(blocks.sync_all()?)
+        anyhow::Ok(file.sync_all()?)
     })?;
     stage.start(victim);
     let decided = || process.try_status().is_some() || process.exit_status().is_some();
@@ -112,24 +122,30 @@ fn copy_over(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// One bit flips in the commit ring or the checkpoints of the only disk that has some sales.
+/// One bit flips in a commit, the map or the checkpoints of the only disk that has some sales.
 pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, booth) = (cast.victim, &Booth::new(stage));
     let data = stage.depot.data_dir(victim);
+    await_sweep(stage, victim)?;
     separate(stage)?;
     booth.sell(victim, 1000)?;
     stage.linger(300..600);
     stage.kill(victim)?;
     stage.recorder.event(What::DiskFault(victim), || {
-        if stage.one_in(2) {
-            stage.reach("commit rings with a flipped bit");
-            return flip_bit(stage, &data.join("blocks"), RING);
-        }
-        // Either may be the current one.
-        stage.reach("checkpoints with a flipped bit");
-        ["checkpoint-a", "checkpoint-b"]
-            .iter()
-            .try_for_each(|name| flip_bit(stage, &data.join(name), 0..1))
+        let blocks =
+            |name| anyhow::Ok(usize::try_from(data.join(name).metadata()?.len())? / BLOCK_BYTES);
+        let flip = |name, blocks| flip_bit(stage, &data.join(name), blocks);
+        // Either checkpoint may be the current one, and so may any cell of the map.
+        let (what, flipped) = match stage.below(3) {
+            0 => ("logs", flip("log", 0..blocks("log")?)),
+            1 => {
+                let mut cells = (0..blocks("map")?).step_by(CELL_BLOCKS);
+                ("maps", cells.try_for_each(|first| flip("map", first..first + CELL_BLOCKS)))
+            }
+            _ => ("checkpoints", flip("checkpoint-a", 0..1).and(flip("checkpoint-b", 0..1))),
+        };
+        stage.reach(format!("{what} with a flipped bit"));
+        flipped
     })?;
     stage.start_and_await(victim)?;
     booth.find_all(victim, Promise::OutlastsDamage)?;
@@ -137,14 +153,16 @@ pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
     find_without(stage, victim, booth)
 }
 
-/// In one of the last few of those blocks that are in use, if any is.
+/// In one of the last few of those blocks that begin a frame, if any does. The others hold data.
 fn flip_bit(stage: &Stage, path: &Path, blocks: std::ops::Range<usize>) -> Result<()> {
     let file = File::options().read(true).write(true).open(path);
     let file = file.with_context(|| path.display().to_string())?;
+    let mut magic = [0; 4];
+    File::open(path.with_file_name("blocks"))?.read_exact_at(&mut magic, 0)?;
     let in_use = |block: usize| {
         let (offset, mut head) = ((block * BLOCK_BYTES) as u64, [0; 32]);
         file.read_exact_at(&mut head, offset).ok()?;
-        (head != [0; 32]).then_some((offset, head))
+        head.starts_with(&magic).then_some((offset, head))
     };
     let last: Vec<_> = blocks.rev().filter_map(in_use).take(40).collect();
     let Some((offset, mut head)) = stage.rng.borrow_mut().choice(last) else { return Ok(()) };

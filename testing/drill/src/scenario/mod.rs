@@ -21,6 +21,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::booth::Booth;
+use crate::disk::FileSystem;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
 use crate::recorder::Kind;
@@ -39,6 +40,8 @@ pub(crate) struct Scenario {
     pub(crate) own_pair: bool,
     /// The recorded clients use both nodes, so they stay away, and the scenario does all the checking.
     pub(crate) exclusive: bool,
+    /// Whatever the plan says.
+    pub(crate) file_system: Option<FileSystem>,
 }
 
 /// Who does what in this round.
@@ -51,7 +54,15 @@ pub(crate) struct Cast {
 }
 
 const fn scenario(name: &'static str, play: fn(&Stage, &Cast) -> Result<()>) -> Scenario {
-    Scenario { name, play, loses_power: false, long: false, own_pair: false, exclusive: false }
+    Scenario {
+        name,
+        play,
+        loses_power: false,
+        long: false,
+        own_pair: false,
+        exclusive: false,
+        file_system: None,
+    }
 }
 
 impl Scenario {
@@ -65,6 +76,10 @@ impl Scenario {
 
     const fn own_pair(self) -> Scenario {
         Scenario { own_pair: true, ..self }
+    }
+
+    const fn on(self, file_system: FileSystem) -> Scenario {
+        Scenario { file_system: Some(file_system), ..self.own_pair() }
     }
 
     const fn exclusive(self) -> Scenario {
@@ -121,6 +136,8 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("fetch-fills", disks::fetch_fills).long(),
     scenario("only-disk", disks::only_disk),
     scenario("power-between-syncs", power::power_between_syncs).power().own_pair(),
+    scenario("power-sweep", power::power_sweep).power(),
+    scenario("power-sweep-xfs", power::power_sweep).power().on(FileSystem::Xfs),
     scenario("read-errors", damage::read_errors).long().own_pair(),
     scenario("cut-short", damage::cut_short).long().own_pair(),
     scenario("copied-over", damage::copied_over).long().own_pair(),

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::link::{both_write, cut};
-use super::{Cast, await_meeting, into_resync, one_or_both, recover, separate};
+use super::{Cast, await_meeting, into_resync, one_or_both, recover, rewrite, separate};
+use crate::area::bytes;
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{Freshness, NODES, Node, State, peer};
@@ -146,6 +147,30 @@ pub(super) fn power_checkpoint(stage: &Stage, cast: &Cast) -> Result<()> {
     };
     stage.power_loss_in_checkpoint(cast.writer, victim, stage.one_in(2))?;
     recover(stage, &[victim])
+}
+
+/// The sweep writes over data in place. Alone afterwards, the node has no peer to mend it from.
+pub(super) fn power_sweep(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, disk) = (cast.victim, &stage.depot.disks[cast.victim]);
+    // The log then stays short, and is swept all the time. No write may fail for that.
+    disk.fill_leaving(6 * u64::from(bytes(stage.depot.area.sectors())))?;
+    Cast { writer: victim, both_write: false, ..*cast }.begin(stage);
+    for _ in 0..if stage.depot.brief { 2 } else { 4 } {
+        if stage.one_in(2) {
+            rewrite(stage, victim)?;
+        }
+        stage.power_loss_in_sweep(victim, victim)?;
+        stage.load.write_on(victim, false);
+        stage.cut();
+        recover(stage, &[victim])?;
+        stage.read_back(victim)?;
+        stage.load.write_on(victim, true);
+        if stage.one_in(2) {
+            stage.heal();
+            await_meeting(stage, victim)?;
+        }
+    }
+    disk.make_room()
 }
 
 pub(super) fn power_diverged(stage: &Stage, cast: &Cast) -> Result<()> {

@@ -5,6 +5,7 @@ use std::thread::{self};
 use std::time::Duration;
 
 use anyhow::Result;
+use twinvol_rig::nbd::Client;
 use twinvol_rig::{PATIENCE, RaiseOnDrop};
 
 use super::{Condition, Stage};
@@ -80,9 +81,26 @@ impl Stage<'_> {
     ) -> Result<()> {
         let (disk, data) = (&self.depot.disks[victim], self.depot.data_dir(victim));
         let files = ["checkpoint-a", "checkpoint-b"].map(|name| data.join(name));
-        let (mut client, offset) = (self.client(writer)?, self.depot.area.spare().start);
-        let flushes = self.rng.borrow_mut().u32(..3);
-        disk.hang_after_write_to(&files, if snapshot { 1 } else { u64::MAX }, flushes)?;
+        let (client, flushes) = (self.client(writer)?, self.rng.borrow_mut().u32(..3));
+        disk.hang_after_write_to(&files, 0..if snapshot { 1 } else { u64::MAX }, flushes)?;
+        let aim = if snapshot { "a checkpoint's snapshot" } else { "a checkpoint's journal" };
+        self.flood_until_power_loss(client, victim, aim)
+    }
+
+    /// The same within a few flushes of a write by its sweep: before that is synced, before it is
+    /// recorded, or as what it has freed is used again.
+    pub(crate) fn power_loss_in_sweep(&self, writer: Node, victim: Node) -> Result<()> {
+        let (client, data) = (self.client(writer)?, self.depot.data_dir(victim));
+        let (to_map, most) = (self.one_in(2), [2, 6, 20][self.below(3)]);
+        let flushes = self.rng.borrow_mut().u32(..most);
+        self.depot.disks[victim].hang_after_sweep(&data, to_map, flushes)?;
+        let aim = if to_map { "the sweep's map" } else { "the sweep's data" };
+        self.flood_until_power_loss(client, victim, aim)
+    }
+
+    /// `victim`'s disk is set to hang.
+    fn flood_until_power_loss(&self, mut client: Client, victim: Node, aim: &str) -> Result<()> {
+        let (disk, offset) = (&self.depot.disks[victim], self.depot.area.spare().start);
         let done = &AtomicBool::new(false);
         thread::scope(|scope| {
             let _stop = RaiseOnDrop(done);
@@ -91,10 +109,9 @@ impl Stage<'_> {
             });
             let hit = disk.wait_until_hung(PATIENCE / 3);
             done.store(true, Relaxed);
-            self.reach(match (hit, snapshot) {
-                (true, true) => "power losses in a checkpoint's snapshot",
-                (true, false) => "power losses in a checkpoint's journal",
-                (false, _) => "power losses that waited in vain for a checkpoint",
+            self.reach(match hit {
+                true => format!("power losses in {aim}"),
+                false => format!("power losses that waited in vain for {aim}"),
             });
             self.ensure_alive(victim)?;
             self.cut_power(&[victim])
