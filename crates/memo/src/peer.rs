@@ -15,7 +15,9 @@ pub struct PeerView<'a> {
     /// Those of them of which it has every block.
     pub whole_copies: &'a [Tip],
     pub watermark: &'a Tip,
-    /// What it has sent to this node's replica beyond that.
+    /// Mirrored writes that it had at a crash, and may have acknowledged as well.
+    pub unsure: &'a Tip,
+    /// What it has sent to this node's replica beyond its watermark.
     pub sent: &'a Tip,
     pub one_disk_blocks: u64,
     pub used_blocks: u64,

@@ -109,7 +109,7 @@ impl Cache {
         let may_be_earlier = match (self.was_linked, self.has_written) {
             (false, _) => peer.tip.clone(),
             // A first write whose record was lost in a crash is not among the acknowledged ones.
-            (true, false) => peer.watermark.clone(),
+            (true, false) => peer.watermark.union(peer.unsure),
             // This node has gone back, and a cache may have gone back with it.
             (true, true) => versions.history().lacking(&versions.watermark(), peer.has_seen),
         };

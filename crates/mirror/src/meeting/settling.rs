@@ -79,6 +79,7 @@ impl<'a> Hellos<'a> {
             copies: &self.copies_tips,
             whole_copies: &self.whole_copies_tips,
             watermark: &memo.watermark,
+            unsure: &memo.unsure,
             sent: &memo.sent,
             one_disk_blocks: memo.one_disk_blocks,
             extent: &self.extent,

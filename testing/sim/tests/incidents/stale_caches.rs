@@ -362,6 +362,35 @@ fn a_holder_that_only_the_peer_remembers_does_not_come_back_with_its_stale_cache
     assert_eq!(let_in, []);
 }
 
+/// The peer is killed at the reply to a later holder's first write, before its watermark names that.
+#[test]
+fn an_idle_holder_that_a_restore_brings_back_is_fenced_although_the_peer_has_crashed() {
+    let mut let_in = Vec::new();
+    for (seed, side) in (0..4).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
+        let mut pair = filled_with(exclusive(seed));
+        pair.write(A, 0);
+        pair.leave(A);
+        pair.write(side, 0);
+        pair.leave(side);
+        pair.use_client(side, 1);
+        pair.connect(side);
+        pair.run_for(millis(1500));
+        let backup = pair.back_up(side);
+        pair.leave(side);
+        pair.use_client(side, 2);
+        pair.write(side, 1);
+        pair.kill(side.peer());
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        pair.run_for(millis(1000));
+        pair.use_client(side, 1);
+        let is_fenced = pair.try_write(side, 1) == Err(RequestError::Fenced);
+        let_in.extend((!is_fenced).then_some((seed, side)));
+    }
+    assert_eq!(let_in, []);
+}
+
 #[test]
 fn it_is_not_while_the_peer_goes_on_serving_it() {
     for (seed, writer) in (0..8).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
