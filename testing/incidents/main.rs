@@ -71,6 +71,7 @@ mod separation;
 mod service;
 mod settings;
 mod slow_memo;
+mod snapshots;
 mod starting;
 mod store;
 mod strangers;

@@ -17,6 +17,7 @@ use signal_hook_mio::v1_0::Signals;
 use socket2::Socket;
 use twinvol_admin::audit::writer::Log;
 use twinvol_admin::report::latency::Syncs;
+use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{CopyReport, Damage, Progress, Report, health, summary};
 use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::changes::Values;
@@ -764,6 +765,7 @@ impl EventLoop {
             paths: self.link.paths(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             copies,
+            snapshots: SnapshotReport::list(self.node.snapshots(), Some(&self.settings)),
             copy_ages_seconds: self
                 .node
                 .copy_ages()

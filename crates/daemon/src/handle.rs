@@ -83,7 +83,13 @@ impl<T> Pending<T> {
 
 /// It belongs in both nodes' logs.
 fn is_joint(command: &Command) -> bool {
-    matches!(command, Command::Resolve(_) | Command::ResolveExactly(..) | Command::Release(_))
+    matches!(
+        command,
+        Command::Resolve(_)
+            | Command::ResolveExactly(..)
+            | Command::Release(_)
+            | Command::Snapshot(_)
+    )
 }
 
 impl Handle {

@@ -1,9 +1,9 @@
 //! The node's notices, as lines for the log.
 
-use twinvol_admin::audit::words::loss;
+use twinvol_admin::audit::words::{loss, snapshot_step};
 use twinvol_admin::report::access::{lost_writes, unheard_writes};
 use twinvol_host::units::{blocks, size};
-use twinvol_mirror::{Command, Notice, Whose};
+use twinvol_mirror::{Command, Notice, SnapshotStep, Whose};
 
 /// Completes "... asks to".
 pub(super) fn wish(command: &Command) -> String {
@@ -12,6 +12,7 @@ pub(super) fn wish(command: &Command) -> String {
             format!("resolve with {}", serde_json::to_string(resolution).unwrap_or_default())
         }
         Command::Release(copy) => format!("release copy {copy}"),
+        Command::Snapshot(name) => format!("take the snapshot {name:?}"),
         Command::Withdraw => "withdraw the resolve that is waiting".to_owned(),
         Command::Verify => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
@@ -103,6 +104,10 @@ pub(super) fn describe(notice: &Notice) -> String {
             blocks(*kept)
         ),
         Notice::CopyReleased { id } => format!("released copy {id}"),
+        Notice::Snapshot { name, step: step @ (SnapshotStep::Take | SnapshotStep::Release) } => {
+            snapshot_step(*step, name)
+        }
+        Notice::Snapshot { name, step } => format!("WARNING: {}", snapshot_step(*step, name)),
         Notice::SurroundingsGivenUp { id } => format!(
             "WARNING: for lack of space, divergence copy {id} now keeps only the blocks that its \
              node wrote"

@@ -2,14 +2,17 @@
 //! reader is done. A switch leaves it alone. A full disk gives it up, as does a new disk, and its reads
 //! then fail: none is ever answered from another moment.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinvol_store::{Ticket, VersionId};
 
-use crate::api::{Answer, BackupFlaw, ClientId, CommandId, Denial, Effect, Export, Refusal};
+use crate::api::{
+    Answer, BackupFlaw, ClientId, CommandId, CopyId, Denial, Effect, Export, Refusal,
+};
 use crate::baton::Baton;
 use crate::out::Out;
-use crate::versions::{Scratch, Versions};
+use crate::versions::{Scratch, Versions, Wish};
 
 /// Of clients. Each instant makes every write a little slower.
 const MOST_OPEN: usize = 8;
@@ -36,6 +39,10 @@ struct Instant {
 pub(crate) struct Instants {
     /// Each with when it was asked for.
     pub(crate) wanted: Vec<(Owner, Duration)>,
+    /// The commands among those that want a snapshot.
+    pub(crate) wishes: BTreeMap<CommandId, Wish>,
+    /// Answers that wait until the peer has a snapshot's taking or release too.
+    pub(crate) on_both: Vec<(CommandId, CopyId, Answer)>,
     taken: Vec<Instant>,
     last_number: u64,
     /// When the two nodes last served one volume, this node's clients held it, or wrote last.

@@ -49,7 +49,7 @@ impl Origin {
                         extents: extents.into_iter().map(Into::into).collect(),
                         is_changed,
                     },
-                    Ok(Reply::Done) => unreachable!("a read has a result"),
+                    Ok(Reply::Done | Reply::Changes { .. }) => unreachable!("a read has a result"),
                     Err(error) => ClientMessage::Unread { token, error: error.into() },
                 };
                 out.send(Lane::Writes, message);

@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol_history::Tip;
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, Ticket, VersionId, View, offset_of, zeros};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, Ticket, VersionId, offset_of, zeros};
 
 use crate::api::{
-    ClientId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply, RequestError,
+    ClientId, CopyId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply,
+    RequestError,
 };
 use crate::change::{blocks_of, overlap};
+use crate::changes;
 use crate::meeting::Met;
 use crate::origin::Origin;
 use crate::out::Out;
@@ -31,11 +33,16 @@ const SURVEYS_PER_TURN: usize = 2;
 /// No further read goes to the peer while so much is awaited. Its sales queue behind the answers.
 const MOST_FORWARDED_BYTES: usize = 4 << 20;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) enum Wants {
     Data,
     /// Only where the data is.
     Extents,
+    /// See [`Request::Changes`](crate::Request::Changes).
+    Changes {
+        since: Vec<CopyId>,
+        with_extents: bool,
+    },
 }
 
 /// Where a read is answered.
@@ -113,7 +120,7 @@ impl Read {
 
     /// Whether the result is one that the peer could rightly have given.
     fn fits(&self, reply: &Reply) -> bool {
-        match (reply, self.wants) {
+        match (reply, &self.wants) {
             (Reply::Data(parts), Wants::Data) => {
                 parts.iter().map(Bytes::len).sum::<usize>() == self.length as usize
             }
@@ -154,43 +161,48 @@ impl Read {
         Ok(Reply::Data(parts))
     }
 
-    /// The blocks that its reply is about.
-    fn reach(&self, versions: &Versions, version: VersionId) -> Range<u32> {
-        let blocks = self.blocks();
-        let end = match self.wants {
-            Wants::Data => None,
-            Wants::Extents => versions.contents().end_of_slice(version, blocks.start, MAX_EXTENTS),
-        };
-        blocks.start..blocks.end.min(end.unwrap_or(u32::MAX))
+    /// Unknown and missing blocks count as data, so that no client skips them as zeros. `None`: later.
+    fn extents(&self, versions: &Versions, version: VersionId) -> Option<Vec<Extent>> {
+        let (contents, mut blocks) = (versions.contents(), self.blocks());
+        let (changed, end) = versions.map().changed_from(version, blocks.start)?;
+        let slice_end = contents.end_of_slice(version, blocks.start, MAX_EXTENTS);
+        blocks.end = blocks.end.min(end).min(slice_end.unwrap_or(u32::MAX));
+        let slots = versions.map().load(blocks.clone())?.slots(version);
+        let part = |set| contents.set(set).within(blocks.clone());
+        let data: BlockSet = slots.into_iter().map(|(block, _)| block).collect();
+        let data = data.union(&part(Set::Unknown(version))).union(&part(Set::Missing(version)));
+        for set in [&data, &changed.within(blocks.clone())] {
+            let first_too_many = set.ranges().nth(MAX_EXTENTS);
+            blocks.end = blocks.end.min(first_too_many.map_or(u32::MAX, |run| run.start));
+        }
+        let (zeros, changed) =
+            (BlockSet::from(blocks.clone()).without(&data), changed.within(blocks.clone()));
+        let extents = changes::extents(self.offset, self.length, blocks, &zeros, &changed);
+        Some(extents.take(MAX_EXTENTS).collect())
     }
 
-    /// Unknown and missing blocks count as data, so that no client skips them as zeros.
+    /// For one that wants no data. `None`: later.
     fn describe(
         &self,
         versions: &Versions,
         version: VersionId,
-        view: &View,
-        changed: &BlockSet,
-    ) -> Reply {
-        let (contents, blocks) = (versions.contents(), view.blocks());
-        let part = |set| contents.set(set).within(blocks.clone());
-        let data: BlockSet = view.slots(version).into_iter().map(|(block, _)| block).collect();
-        let (data, changed) =
-            (data.union(&part(Set::Unknown(version))), changed.within(blocks.clone()));
-        let data = data.union(&part(Set::Missing(version)));
-        let runs = data.ranges().take(MAX_EXTENTS).chain(changed.ranges().take(MAX_EXTENTS));
-        let mut ends: Vec<_> =
-            runs.flat_map(|run| [run.start, run.end]).chain([blocks.end]).collect();
-        ends.sort_unstable();
-        ends.dedup();
-        let (mut start, limit) = (self.offset, self.offset + u64::from(self.length));
-        let extents =
-            ends.into_iter().filter(|&end| end > blocks.start).take(MAX_EXTENTS).map(|end| {
-                let from = std::mem::replace(&mut start, offset_of(end).min(limit));
-                let length = u32::try_from(start - from).expect("a part of the request");
-                Extent { length, zero: !data.contains(end - 1), changed: changed.contains(end - 1) }
-            });
-        Reply::Extents(extents.collect())
+    ) -> Option<Result<Reply, RequestError>> {
+        let Wants::Changes { since, with_extents } = &self.wants else {
+            return Some(Ok(Reply::Extents(self.extents(versions, version)?)));
+        };
+        let is_gone = |&id| versions.snapshots().get(id).is_none_or(|it| it.is_given_up);
+        if since.iter().any(is_gone) {
+            return Some(Err(RequestError::NoSuchExport));
+        }
+        let older: Option<Vec<_>> = since.iter().map(|&id| versions.whole_snapshot(id)).collect();
+        let is_whole = versions.is_whole(version) && !versions.contents().is_excerpt(version);
+        let Some(older) = older.filter(|_| is_whole) else {
+            return Some(Err(RequestError::Unavailable));
+        };
+        let extents = if *with_extents { self.extents(versions, version)? } else { Vec::new() };
+        let since = |it| changes::describe(versions, [version, it], self.offset, self.length);
+        let changes = older.into_iter().map(since).collect::<Option<_>>()?;
+        Some(Ok(Reply::Changes { extents, changes }))
     }
 }
 
@@ -206,6 +218,7 @@ impl Reads {
             _ if read.length > 0 => return Some(read),
             Wants::Data => Ok(Reply::Data(Vec::new())),
             Wants::Extents => Ok(Reply::Extents(Vec::new())),
+            Wants::Changes { .. } => Err(RequestError::OutOfRange),
         };
         read.reply(out, result, false);
         None
@@ -267,18 +280,21 @@ impl Reads {
                 _ if read.export == Export::Volume && writes.is_interrupted(&read.blocks()) => {
                     self.waiting.push(read)
                 }
-                Source::Local(_) if read.wants == Wants::Extents && surveys == SURVEYS_PER_TURN => {
+                Source::Local(_) if read.wants != Wants::Data && surveys == SURVEYS_PER_TURN => {
                     out.goes_on = true;
                     self.waiting.push(read);
                 }
                 Source::Local(version) => {
-                    let is_survey = read.wants == Wants::Extents;
+                    let is_survey = read.wants != Wants::Data;
                     match self.start(versions, reader, writes, read, version) {
                         Ok(()) => surveys += usize::from(is_survey),
                         Err(read) => self.waiting.push(read),
                     }
                 }
-                Source::Peer if read.origin.token().is_some() => {
+                Source::Peer
+                    if read.origin.token().is_some()
+                        || matches!(read.wants, Wants::Changes { .. }) =>
+                {
                     read.fail(out, RequestError::Unavailable)
                 }
                 Source::Peer if forwarded >= MOST_FORWARDED_BYTES => self.waiting.push(read),
@@ -292,10 +308,10 @@ impl Reads {
 
     fn forward(&mut self, out: &mut Out, read: Read) {
         self.tokens += 1;
-        let Read { offset, length, wants, .. } = read;
+        let Read { offset, length, .. } = read;
         let export =
             twins::Export(if let Export::Copy(id) = read.export { Some(id) } else { None });
-        let (token, extents) = (self.tokens, wants == Wants::Extents);
+        let (token, extents) = (self.tokens, read.wants == Wants::Extents);
         out.send(Lane::Writes, ClientMessage::Read { token, export, offset, length, extents });
         self.forwarded.insert(token, read);
     }
@@ -381,15 +397,19 @@ impl Reads {
         read: Read,
         version: VersionId,
     ) -> Result<(), Read> {
-        let (mut reach, mut changed) = (read.reach(versions, version), None);
-        if read.wants == Wants::Extents {
-            let Some((marks, end)) = versions.map().changed_from(version, reach.start) else {
-                return Err(read);
-            };
-            (reach.end, changed) = (reach.end.min(end), Some(marks));
-        }
-        let Some(view) = versions.map().load(reach) else { return Err(read) };
         let (blocks, mut entries) = (read.blocks(), Vec::new());
+        let result = if read.wants == Wants::Data {
+            let Some(view) = versions.map().load(blocks.clone()) else { return Err(read) };
+            if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
+                Some(Err(RequestError::Unavailable))
+            } else {
+                entries = view.slots(version);
+                entries.is_empty().then(|| read.assemble(Vec::new()))
+            }
+        } else {
+            let Some(result) = read.describe(versions, version) else { return Err(read) };
+            Some(result)
+        };
         let (writes, made) = match read.export {
             Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
             Export::Copy(_) | Export::Frozen(_) | Export::Now => (0, versions.ticket()),
@@ -400,14 +420,6 @@ impl Reads {
                 self.doubtful.entry(client).or_default().add(write.write_number);
             }
         }
-        let result = if let Some(changed) = changed {
-            Some(Ok(read.describe(versions, version, &view, changed)))
-        } else if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
-            Some(Err(RequestError::Unavailable))
-        } else {
-            entries = view.slots(version);
-            entries.is_empty().then(|| read.assemble(Vec::new()))
-        };
         let started = Started { read, writes, made, result };
         if started.result.is_some() {
             self.finished.push(started);

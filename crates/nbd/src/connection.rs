@@ -176,8 +176,23 @@ impl Connection {
     /// `extents` start at the request's offset and must cover at least one byte. They may stop
     /// short of the request's end or run past it.
     pub fn reply_block_status(&mut self, reply_to: ReplyTo, extents: &[Extent]) {
+        self.reply_with_dirty_bitmaps(reply_to, extents, &[]);
+    }
+
+    /// The same, with such a list for each of [`Self::dirty_bitmaps`].
+    pub fn reply_with_dirty_bitmaps(
+        &mut self,
+        reply_to: ReplyTo,
+        extents: &[Extent],
+        dirty_bitmaps: &[Vec<Extent>],
+    ) {
         let (output, session) = self.answering();
-        reply::block_status(output, session, &reply_to.0, extents);
+        reply::block_status(output, session, &reply_to.0, extents, dirty_bitmaps);
+    }
+
+    /// For each context that the client has selected: its dirty bitmap's name, if it is one.
+    pub fn dirty_bitmaps(&self) -> impl Iterator<Item = Option<&str>> {
+        self.session.iter().flat_map(|it| &it.contexts).map(|(_, context)| context.since())
     }
 
     /// Any request has failed. The connection stays usable.

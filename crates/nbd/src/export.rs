@@ -11,6 +11,8 @@ pub struct Export {
     pub read_only: bool,
     /// All connections see the same data, so a client may spread its requests over several.
     pub multi_conn: bool,
+    /// It has the context `qemu:dirty-bitmap:NAME` for each of these.
+    pub dirty_bitmaps: Vec<String>,
 }
 
 /// The server's exports at this moment. Consulted only during the handshake.

@@ -29,7 +29,7 @@ pub(crate) struct Session {
     pub(crate) export: Export,
     pub(crate) structured_replies: bool,
     /// Empty without structured replies.
-    pub(crate) contexts: Vec<Context>,
+    pub(crate) contexts: Vec<(u32, Context)>,
 }
 
 pub(crate) enum Step {
@@ -68,7 +68,7 @@ pub(crate) struct Handshake {
     options_seen: u32,
     structured_replies: bool,
     /// Contexts hold only for the export that they were selected on.
-    selected: Option<(String, Vec<Context>)>,
+    selected: Option<(String, Vec<(u32, Context)>)>,
 }
 
 /// An error reply to one option, after which the handshake goes on.
@@ -155,7 +155,9 @@ impl Handshake {
 
     /// Nodes save these bits, so each keeps its place.
     pub(crate) fn manner(&self, opening: &Opening) -> u8 {
-        let has = |context| self.selected.as_ref().is_some_and(|(_, all)| all.contains(&context));
+        let has = |context| {
+            self.selected.as_ref().is_some_and(|(_, all)| all.iter().any(|it| it.1 == context))
+        };
         let wants = |kind| opening.wanted.as_ref().is_some_and(|all| all.contains(&kind));
         let bits = [self.structured_replies, opening.wanted.is_some()]
             .into_iter()
@@ -239,12 +241,13 @@ impl Handshake {
                 self.structured_replies = true;
             }
             option::LIST_META_CONTEXT => {
-                let (_, queries) = self.context_queries(body, exports)?;
-                for context in Context::ALL {
+                let (export, queries) = self.context_queries(body, exports)?;
+                for name in Context::all_of(&export).map(|(_, context)| context.name()) {
+                    // A namespace with its colon lists all that it holds.
                     let asks =
-                        |query: &&str| *query == context.name() || context.is_in_namespace(query);
+                        |it: &&str| *it == name || (it.ends_with(':') && name.starts_with(it));
                     if queries.is_empty() || queries.iter().any(asks) {
-                        replies.send_context(0, context);
+                        replies.send_context(0, &name);
                     }
                 }
             }
@@ -252,10 +255,10 @@ impl Handshake {
                 // Even a refused selection replaces the one before.
                 self.selected = None;
                 let (export, queries) = self.context_queries(body, exports)?;
-                let mut contexts = Context::ALL.to_vec();
-                contexts.retain(|context| queries.contains(&context.name()));
-                for &context in &contexts {
-                    replies.send_context(context as u32, context);
+                let mut contexts = Vec::from_iter(Context::all_of(&export));
+                contexts.retain(|(_, context)| queries.contains(&context.name().as_str()));
+                for (id, context) in &contexts {
+                    replies.send_context(*id, &context.name());
                 }
                 self.selected = Some((export.name, contexts));
             }
@@ -370,7 +373,7 @@ impl Replies<'_> {
         }
     }
 
-    fn send_context(&mut self, id: u32, context: Context) {
-        self.send(reply::META_CONTEXT, &[&id.to_be_bytes(), context.name().as_bytes()]);
+    fn send_context(&mut self, id: u32, name: &str) {
+        self.send(reply::META_CONTEXT, &[&id.to_be_bytes(), name.as_bytes()]);
     }
 }

@@ -77,15 +77,21 @@ pub(crate) fn block_status(
     session: &Session,
     request: &Header,
     extents: &[Extent],
+    dirty_bitmaps: &[Vec<Extent>],
 ) {
     assert_eq!(request.command, command::BLOCK_STATUS);
     let max_runs = if request.flags & command_flag::REQ_ONE == 0 { MAX_RUNS } else { 1 };
-    for context in &session.contexts {
+    let mut dirty_bitmaps = dirty_bitmaps.iter();
+    for selected @ (id, context) in &session.contexts {
+        let extents = match context.since() {
+            Some(_) => dirty_bitmaps.next().expect("each dirty bitmap has a list"),
+            None => extents,
+        };
         let runs = context.runs(extents, request.length, max_runs);
         assert!(!runs.is_empty(), "block status describes at least one byte");
-        let flags = if session.contexts.last() == Some(context) { chunk::FLAG_DONE } else { 0 };
+        let flags = if session.contexts.last() == Some(selected) { chunk::FLAG_DONE } else { 0 };
         let out = start_chunk(output, request, flags, chunk::BLOCK_STATUS, 4 + 8 * runs.len());
-        out.put_u32(*context as u32);
+        out.put_u32(*id);
         for (length, status) in runs {
             out.put_u32(length);
             out.put_u32(status);

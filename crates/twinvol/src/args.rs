@@ -163,6 +163,15 @@ pub(super) struct Export {
     /// Export this copy instead of the volume
     #[arg(long, value_name = "ID", value_parser = copy_id)]
     pub(super) copy: Option<CopyId>,
+    /// Export this snapshot instead of the volume
+    #[arg(long, value_name = "NAME", conflicts_with = "copy")]
+    pub(super) snapshot: Option<String>,
+    /// Write only what has changed since this snapshot, as a qcow2 image that lies over its backup
+    #[arg(long, value_name = "NAME", conflicts_with = "copy")]
+    pub(super) since: Option<String>,
+    /// That backup, as seen from FILE's directory [default: NAME.qcow2, NAME.img or NAME.raw]
+    #[arg(long, value_name = "OLDER", requires = "since")]
+    pub(super) backing: Option<PathBuf>,
     /// Replace FILE even if it holds something
     #[arg(long)]
     pub(super) overwrite: bool,

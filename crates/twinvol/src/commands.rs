@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand};
 use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::keys::PublicKey;
-use twinvol_mirror::CopyId;
 
-use super::args::{Audit, Consent, Export, Hold, Init, Node, Pace, Resolve, copy_id};
+use super::args::{Audit, Consent, Export, Hold, Init, Node, Pace, Resolve};
 use super::fleet::FleetCommand;
 use super::joining::{Invite, Join};
 use super::operators::OperatorCommand;
@@ -113,20 +112,38 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Destroy a copy on both nodes
+    /// Keep the volume as it is now, on both nodes, and print that snapshot's NBD URI
+    ///
+    /// It holds up no sale, and takes room only as the volume is overwritten. One that is taken in a
+    /// cut reaches the other node afterwards. A full disk gives up the oldest before a write fails.
+    Snapshot {
+        #[command(flatten)]
+        node: Node,
+        /// Up to 63 letters, digits, dots, dashes and underscores, and not `now`
+        name: String,
+    },
+    /// List the snapshots, oldest first
+    Snapshots {
+        #[command(flatten)]
+        node: Node,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Destroy a copy or a snapshot on both nodes
     Release {
         #[command(flatten)]
         node: Node,
-        /// As `copies` lists it
-        #[arg(value_parser = copy_id)]
-        id: CopyId,
+        /// A copy's id, or a snapshot's name
+        #[arg(value_name = "ID|NAME")]
+        id: String,
         /// Do not ask
         #[arg(long)]
         yes: bool,
     },
     /// Compare the two nodes' contents, online; exit 0 if they are equal
     Verify(Node),
-    /// Write the volume or a copy as a raw image, to a sparse file or a pipe, with the daemon running or stopped
+    /// Write the volume, a snapshot or a copy as a raw image, to a sparse file or a pipe, with the daemon running or stopped
     ///
     /// A node that may lack the other's latest writes replaces no image and fills no pipe without
     /// --salvage. That is one that is stopped, or that is cut off and was not the one in use.
@@ -138,7 +155,7 @@ pub(super) enum Command {
         #[command(flatten)]
         pace: Pace,
     },
-    /// Make a copy the volume on this node, and keep the volume as a copy
+    /// Make a copy or a snapshot the volume on this node, and keep the volume as a copy
     ///
     /// Use it when the other node's disk is gone, and its replica here has the writes that count.
     /// Clients are disconnected. If the other node has writes that the copy lacks, the pair is then
@@ -146,9 +163,9 @@ pub(super) enum Command {
     Promote {
         #[command(flatten)]
         node: Node,
-        /// As `copies` lists it
-        #[arg(value_parser = copy_id)]
-        id: CopyId,
+        /// A copy's id, or a snapshot's name
+        #[arg(value_name = "ID|NAME")]
+        id: String,
         /// Even if the copy is partial, and so a mix of older and newer blocks
         #[arg(long)]
         force: bool,

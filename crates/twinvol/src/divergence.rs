@@ -3,12 +3,13 @@
 use anyhow::{Result, ensure};
 use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Query, Response};
-use twinvol_admin::report::{CopyReport, Report};
+use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
 use twinvol_host::units::blocks;
-use twinvol_mirror::{CopyId, LosersClients, Offline, Preview, Refusal, Resolution};
+use twinvol_mirror::{LosersClients, Offline, Preview, Refusal, Resolution};
 
 use super::args::Resolve;
+use super::snapshots::{self, Named};
 use super::{confirm, print_json, shell_word};
 
 pub(super) fn resolve(args: &Resolve) -> Result<()> {
@@ -121,9 +122,12 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
-    let Report { status, copies, .. } = Connection::require(directory)?.report()?;
-    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()> {
+    let report = Connection::require(directory)?.report()?;
+    let (id, copy) = match snapshots::find(&report, name)? {
+        Named::Snapshot(snapshot) => return snapshots::release(directory, snapshot, yes),
+        Named::Copy(id, copy) => (id, copy),
+    };
     if copy.in_flight {
         confirm(
             &format!(
@@ -141,7 +145,7 @@ pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()
         "{id} is this node's replica of the other, and may be the only place with its writes; bring \
          that node back or replace it, which needs the link, and release whatever copy is left then"
     );
-    ensure!(status.linked, Refusal::NoLink);
+    ensure!(report.status.linked, Refusal::NoLink);
     let consequences = format!(
         "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.\n  \
          To save it first: twinvol export {} --copy {id} FILE",

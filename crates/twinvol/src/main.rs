@@ -25,6 +25,7 @@ mod recovery;
 mod service;
 mod set;
 mod setup;
+mod snapshots;
 mod version;
 
 use std::io::{self, ErrorKind, IsTerminal, Write};
@@ -93,9 +94,11 @@ fn run(command: Command) -> Result<()> {
         Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),
-        Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
+        Command::Snapshot { node, name } => snapshots::take(&node.directory(), name),
+        Command::Snapshots { node, json } => snapshots::list(&node.directory(), json),
+        Command::Release { node, id, yes } => divergence::release(&node.directory(), &id, yes),
         Command::Promote { node, id, force, consent } => {
-            recovery::promote(&node.directory(), id, force, &consent)
+            recovery::promote(&node.directory(), &id, force, &consent)
         }
         Command::Accept { node, backups: true, consent, .. } => {
             recovery::take_backups(&node.directory(), &consent)

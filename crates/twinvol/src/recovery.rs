@@ -4,41 +4,55 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Query, Response};
-use twinvol_admin::report::{Report, access};
+use twinvol_admin::report::access;
 use twinvol_host::directory::Directory;
 use twinvol_host::system::service;
 use twinvol_host::units::blocks;
-use twinvol_mirror::{Acceptance, Adoption, CopyId, Refusal, Status};
+use twinvol_mirror::{Acceptance, Adoption, Refusal, Status};
 
 use super::args::Consent;
+use super::snapshots::{self, Named};
 use super::{as_shown, confirm, print_json};
 
 pub(super) fn promote(
     directory: &Directory,
-    id: CopyId,
+    name: &str,
     force: bool,
     consent: &Consent,
 ) -> Result<()> {
-    let Report { status, copies, .. } = Connection::require(directory)?.report()?;
-    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
-    ensure!(
-        !copy.in_flight,
-        "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
-        copy.uri
+    let report = Connection::require(directory)?.report()?;
+    let (status, peer) = (&report.status, access::peer(&report.status));
+    let (id, promoted, kind, holds, mut lines) = match snapshots::find(&report, name)? {
+        Named::Copy(id, copy) => {
+            ensure!(
+                !copy.in_flight,
+                "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
+                copy.uri
+            );
+            ensure!(force || !copy.partial, Refusal::CopyIsPartial);
+            let mut lines = Vec::from_iter(copy.caveats().map(|caveat| format!("Note, {caveat}.")));
+            lines.push(format!(
+                "The present volume is kept as a copy, if it has writes that this one lacks.\n  \
+                 If {peer} has such writes too, it goes on with its own volume, and the pair is \
+                 diverged until you run `twinvol resolve`."
+            ));
+            (id, id.to_string(), "Copy", copy.describe(), lines)
+        }
+        Named::Snapshot(it) => {
+            it.check_complete()?;
+            let line = format!(
+                "The present volume is kept as a copy, and the snapshot stays.\n  \
+                 {peer} goes on with its own volume, and the pair is diverged until you run \
+                 `twinvol resolve`."
+            );
+            (it.copy_id()?, it.name.clone(), "Snapshot", it.describe(), vec![line])
+        }
+    };
+    let (node, noun) = (&status.node, kind.to_lowercase());
+    lines.insert(
+        0,
+        format!("The volume on {node} becomes {noun} {promoted}.\n  That holds {holds}."),
     );
-    ensure!(force || !copy.partial, Refusal::CopyIsPartial);
-    let mut lines = vec![
-        format!("The volume on {} becomes copy {id}.", status.node),
-        format!("That holds {}.", copy.describe()),
-    ];
-    lines.extend(copy.caveats().map(|caveat| format!("Note, {caveat}.")));
-    lines
-        .push("The present volume is kept as a copy, if it has writes that this one lacks.".into());
-    lines.push(format!(
-        "If {} has such writes too, it goes on with its own volume, and the pair is diverged until \
-         you run `twinvol resolve`.",
-        access::peer(&status)
-    ));
     lines.push(format!("{} client(s) will be disconnected.", status.clients));
     confirm(&lines.join("\n  "), consent.yes)?;
 
@@ -48,12 +62,12 @@ pub(super) fn promote(
     };
     let uri = directory.settings()?.nbd_uri(copy);
     if consent.json {
-        let (promoted, kept) = (id.to_string(), copy.map(|copy| copy.to_string()));
+        let kept = copy.map(|copy| copy.to_string());
         return print_json(
             &json!({ "promoted": promoted, "copy": kept, "uri": copy.map(|_| uri) }),
         );
     }
-    say!("Copy {id} is now the volume. Check its file systems before you mount them.");
+    say!("{kind} {promoted} is now the volume. Check its file systems before you mount them.");
     if let Some(id) = copy {
         say!("Divergence copy {id} keeps the volume as it was, at {uri}");
     }

@@ -1,7 +1,7 @@
 //! The log's events as sentences.
 
 use twinvol_host::units::blocks;
-use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep};
+use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep, SnapshotStep};
 
 use super::Event;
 use crate::report::access::{lost_writes, unheard_writes};
@@ -167,6 +167,10 @@ fn describe(act: &Act) -> String {
             let by = asker.as_ref().map(|it| format!("; asked by {}", who(Some(it))));
             format!("{step}: {reason}{}", by.unwrap_or_default())
         }
+        Act::Snapshot { asker, step, snapshot, id } => {
+            let by = asker.as_ref().map(|it| format!("; asked by {}", who(Some(it))));
+            snapshot_step(*step, &format!("{snapshot} ({id})")) + &by.unwrap_or_default()
+        }
         Act::Lost { blocks: lost } => format!("neither disk could read {}", blocks(*lost)),
         Act::Missed { entries } => {
             format!("{entries} entries were dropped while the log could not be written")
@@ -175,6 +179,18 @@ fn describe(act: &Act) -> String {
         Act::Break { expected_entries, .. } => {
             format!("the log was cut short, replaced or removed; it had {expected_entries} entries")
         }
+    }
+}
+
+pub fn snapshot_step(step: SnapshotStep, name: &str) -> String {
+    match step {
+        SnapshotStep::Take => format!("snapshot {name} was taken"),
+        SnapshotStep::Release => format!("released snapshot {name}"),
+        SnapshotStep::GiveUp => format!("gave up snapshot {name} on this node, for lack of room"),
+        SnapshotStep::Lose => {
+            format!("snapshot {name} is gone: it left the other node before it had arrived here")
+        }
+        SnapshotStep::Rename => format!("two snapshots had one name, so one is now called {name}"),
     }
 }
 

@@ -60,6 +60,7 @@ impl Connection {
             Query::ResolveWhileAwaited(..)
                 | Query::Withdraw
                 | Query::Release(_)
+                | Query::Snapshot(_)
                 | Query::Promote { .. }
                 | Query::Accept(_)
                 | Query::TakeHold(_)

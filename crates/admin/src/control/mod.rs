@@ -18,6 +18,7 @@ use twinvol_mirror::{
 
 use crate::audit::Event;
 use crate::report::diff::Diff;
+use crate::report::snapshots::SnapshotReport;
 use crate::report::{Range, Report};
 
 /// The longest real query names all of a node's clients, in a few kilobytes.
@@ -64,7 +65,11 @@ pub enum Query {
     /// offsets, and then by `Done`. The rest is zeros.
     Export {
         copy: Option<CopyId>,
+        /// Only the changes are sent, with `Zeros` among them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        since: Option<Since>,
     },
+    Snapshot(String),
     /// Takes up the keys and the settings that are in the node's directory.
     ReloadKeys,
     /// For the admin API. A command on the node changes the file itself.
@@ -84,6 +89,13 @@ pub enum Query {
         user: String,
         query: Box<Query>,
     },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Since {
+    pub snapshot: CopyId,
+    /// Each range comes as an `Ahead` first, before any data.
+    pub announces: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +125,12 @@ pub enum Response {
     /// The bytes themselves follow the line.
     Data(Range),
     Unreadable(Range),
+    Zeros(Range),
+    Ahead {
+        range: Range,
+        is_zero: bool,
+    },
+    Snapshot(Box<SnapshotReport>),
 }
 
 pub fn read_query(input: impl BufRead) -> io::Result<Query> {

@@ -30,6 +30,7 @@ type Figure = (&'static str, u64, &'static str);
 fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
     let oldest_copy = report.held_copies().map(|copy| copy.created_unix_seconds).min();
+    let snapshots = || report.held_snapshots().map(|it| it.created_unix_seconds);
     let holds = |node: &String| status.holders.contains(node);
     // All that bounds a loss of unknown size is the volume.
     let whole = status.size_bytes / block_bytes(1);
@@ -65,6 +66,10 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("replica_changed_bytes", block_bytes(report.replica().map_or(0, |replica| replica.changed_blocks)), "Writes of the absent other node that the replica has, and the volume lacks"),
         ("copy_changed_bytes", block_bytes(report.blocks_in_copies()), "Writes that only divergence copies hold"),
         ("oldest_copy_age_seconds", age(oldest_copy), "Since the oldest divergence copy was made"),
+        ("snapshots", report.held_snapshots().count() as u64, "Snapshots that this node has, or is fetching"),
+        ("unmirrored_snapshots", report.held_snapshots().filter(|it| it.on_one_disk || !it.complete).count() as u64, "Those that are whole on one disk only"),
+        ("oldest_snapshot_age_seconds", age(snapshots().min()), "Since the oldest was taken"),
+        ("newest_snapshot_age_seconds", age(snapshots().max()), "Since the newest was taken"),
         ("audit_entries", report.audit.entries, "Entries synced in the audit log"),
         ("audit_waiting", report.audit.waiting, "Entries that the audit log has yet to sync"),
     ]
@@ -87,8 +92,9 @@ fn counters(report: &Report) -> impl IntoIterator<Item = Figure> {
         ("client_reads", counters.client_reads_total, "Read requests from clients"),
         ("resync_sent_bytes", counters.resync_bytes_sent_total, "Sent by resyncs"),
         ("resync_received_bytes", counters.resync_bytes_received_total, "Received by resyncs"),
-        ("copy_sent_bytes", counters.copy_bytes_sent_total, "Sent to replicate divergence copies"),
+        ("copy_sent_bytes", counters.copy_bytes_sent_total, "Sent to replicate copies and snapshots"),
         ("separations", counters.separations_total, "Times that the pair was separated"),
+        ("snapshots_given_up", counters.snapshots_given_up_total, "Snapshots that this node gave up for lack of room"),
         ("damaged_blocks", counters.damaged_blocks_total, "Blocks that failed their checksum"),
         ("repaired_blocks", counters.repaired_blocks_total, "Damaged blocks replaced from the other node, or from parity"),
         ("disk_syncs", counters.disk_syncs_total, "Syncs of the disk"),

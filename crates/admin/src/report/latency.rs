@@ -49,7 +49,7 @@ impl Operation {
             Request::Zero { .. } | Request::Discard { .. } | Request::Allocate { .. } => {
                 Operation::Zero
             }
-            Request::Extents { .. } => Operation::Extents,
+            Request::Extents { .. } | Request::Changes { .. } => Operation::Extents,
         }
     }
 }

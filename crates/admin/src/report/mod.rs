@@ -10,6 +10,7 @@ pub mod health;
 pub mod latency;
 pub mod partitions;
 pub mod service;
+pub mod snapshots;
 pub mod summary;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use twinvol_mirror::{CopyInfo, DoubtCopyInfo, State, Status};
 
 use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
+use self::snapshots::SnapshotReport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -44,6 +46,9 @@ pub struct Report {
     pub paths: Vec<PathReport>,
     pub resync_bytes_per_second: Option<u64>,
     pub copies: Vec<CopyReport>,
+    /// Oldest first, with any that only the other node still has.
+    #[serde(default)]
+    pub snapshots: Vec<SnapshotReport>,
     /// By id: for how long this node has listed each, by its own clock.
     pub copy_ages_seconds: BTreeMap<String, u64>,
     /// The worst of the findings, which come worst first.
@@ -90,6 +95,10 @@ impl Report {
     /// node is back, and writes in flight are no cause for alarm.
     pub fn held_copies(&self) -> impl Iterator<Item = &CopyReport> {
         self.copies.iter().filter(|copy| !copy.replica && !copy.in_flight)
+    }
+
+    pub fn held_snapshots(&self) -> impl Iterator<Item = &SnapshotReport> {
+        self.snapshots.iter().filter(|it| !it.given_up)
     }
 
     /// The other node's volume, if that node is away and had writes that this volume lacks.

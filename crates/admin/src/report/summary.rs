@@ -184,6 +184,11 @@ pub fn render(report: &Report) -> String {
         let held = report.held_copies().count();
         row("copies", &wrap(&format!("{held} held{partial}, the oldest since {}", ago(oldest))));
     }
+    if let Some(newest) = report.held_snapshots().last() {
+        let (held, name) = (report.held_snapshots().count(), &newest.name);
+        let since = ago(newest.created_unix_seconds);
+        row("snapshots", &wrap(&format!("{held} held, the newest {name}, since {since}")));
+    }
     if let Some(space) = report.space {
         let (room, disk) = (size(space.room_bytes), size(space.disk_bytes));
         row("space", &format!("room for {room} more, on a disk of {disk}"));

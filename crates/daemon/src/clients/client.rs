@@ -16,11 +16,11 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use rustls::{ServerConfig, ServerConnection};
 use twinvol_host::system::net::Stream;
-use twinvol_mirror::{ClientId, Export, Node};
+use twinvol_mirror::{ClientId, Export, Node, SnapshotInfo};
 use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
-use super::exports;
+use super::exports::{self, Contexts, Exports};
 use super::presence::{Input, Presence};
 use super::quota::{Load, MODEST, Quota};
 
@@ -69,6 +69,9 @@ pub(super) struct Client {
     pub(super) export: Option<Export>,
     /// Of that export, when it was opened.
     pub(super) edition: u64,
+    pub(super) contexts: Contexts,
+    /// The node's, from when it asked for the export until that is open.
+    snapshots: Vec<SnapshotInfo>,
     pub(super) is_writable: bool,
     /// Of a client of the volume.
     pub(super) who: Option<twinvol_mirror::Client>,
@@ -134,6 +137,8 @@ impl Client {
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
             edition: 0,
+            contexts: Contexts::default(),
+            snapshots: Vec::new(),
             is_writable: false,
             who: None,
             was_refused: false,
@@ -190,10 +195,7 @@ impl Client {
         while self.phase == Phase::Reading {
             let event = match self.held_back.take() {
                 Some(request) => Event::Request(request),
-                None => self
-                    .nbd
-                    .poll(&mut self.input, &|| exports::list(node))
-                    .map_err(io::Error::other)?,
+                None => self.nbd.poll(&mut self.input, &Exports(node)).map_err(io::Error::other)?,
             };
             match event {
                 Event::Request(request) => {
@@ -226,12 +228,20 @@ impl Client {
                     }
                 }
                 Event::Opening(export) => {
-                    self.export = Some(exports::identify(&export));
-                    self.edition = exports::edition(node, exports::identify(&export));
+                    self.snapshots = node.snapshots();
+                    let identified =
+                        *self.export.insert(exports::identify(&export, &self.snapshots));
+                    self.edition = exports::edition(node, identified);
                     self.is_writable = !export.read_only;
                     match self.export {
                         Some(Export::Volume | Export::Now) => self.phase = Phase::Unnamed,
-                        _ => self.nbd.open(),
+                        Some(Export::Copy(id)) if export.name.contains('@') => {
+                            match node.may_open_snapshot(id) {
+                                Ok(()) => self.open_export(),
+                                Err(denial) => self.refuse(now, &denial.to_string()),
+                            }
+                        }
+                        _ => self.open_export(),
                     }
                 }
                 Event::StartTls => self.phase = Phase::StartingTls,
@@ -523,8 +533,13 @@ impl Client {
         self.phase == Phase::Opening
     }
 
-    pub(super) fn open(&mut self) {
+    fn open_export(&mut self) {
         self.nbd.open();
+        self.contexts = Contexts::of(&self.nbd, &std::mem::take(&mut self.snapshots));
+    }
+
+    pub(super) fn open(&mut self) {
+        self.open_export();
         self.read_on();
     }
 

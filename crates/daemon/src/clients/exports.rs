@@ -1,12 +1,57 @@
 //! The node's volume and copies as NBD exports, and its requests and replies in NBD's terms.
 
 use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, NOW_SUFFIX, READ_ONLY_SUFFIX};
-use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
+use twinvol_host::units::date;
+use twinvol_mirror::{CopyId, Export, Extent, Node, Reply, Request, RequestError, SnapshotInfo};
 use twinvol_nbd::{self as nbd, Command, Connection, Errno, ReplyTo};
 
 use super::allocation::PIECE_BYTES;
 
-pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
+pub(super) struct Exports<'a>(pub(super) &'a Node);
+
+impl nbd::Exports for Exports<'_> {
+    fn list(&self) -> Vec<nbd::Export> {
+        list(self.0)
+    }
+
+    /// A snapshot also answers to the name that a copy would have, under which it is no backup.
+    fn find(&self, name: &str) -> Option<nbd::Export> {
+        let (all, volume) = (self.list(), &self.0.identity().volume);
+        all[..].find(name).or_else(|| {
+            let is_meant = |it: &SnapshotInfo| name == format!("{COPY_EXPORT_PREFIX}{}", it.id);
+            let snapshot = self.0.snapshots().into_iter().find(is_meant)?;
+            Some(nbd::Export {
+                name: name.into(),
+                ..all[..].find(&format!("{volume}@{}", snapshot.name))?
+            })
+        })
+    }
+}
+
+/// The contexts that a client has selected.
+#[derive(Default)]
+pub(super) struct Contexts {
+    /// The snapshot of each dirty bitmap, as of the opening. `None` if that had gone by then.
+    since: Vec<Option<CopyId>>,
+    has_others: bool,
+}
+
+impl Contexts {
+    pub(super) fn of(nbd: &Connection, snapshots: &[SnapshotInfo]) -> Contexts {
+        let since = nbd.dirty_bitmaps().flatten().map(|name| id_of(snapshots, name)).collect();
+        Contexts { since, has_others: nbd.dirty_bitmaps().any(|it| it.is_none()) }
+    }
+
+    pub(super) fn can_answer(&self, command: &Command) -> bool {
+        !(matches!(command, Command::BlockStatus { .. }) && self.since.contains(&None))
+    }
+}
+
+fn id_of(snapshots: &[SnapshotInfo], name: &str) -> Option<CopyId> {
+    snapshots.iter().find(|it| it.name == name).map(|it| it.id)
+}
+
+fn list(node: &Node) -> Vec<nbd::Export> {
     let identity = node.identity();
     let volume = nbd::Export {
         name: identity.volume.clone(),
@@ -14,9 +59,10 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         size_bytes: identity.size_bytes,
         read_only: false,
         multi_conn: true,
+        dirty_bitmaps: Vec::new(),
     };
     let read_only =
-        |name, description| nbd::Export { name, description, read_only: true, ..volume };
+        |name, description| nbd::Export { name, description, read_only: true, ..volume.clone() };
     let live = read_only(
         format!("{}{READ_ONLY_SUFFIX}", volume.name),
         format!("{}, read-only; it changes while it is read", volume.description),
@@ -25,8 +71,16 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         format!("{}{NOW_SUFFIX}", volume.name),
         format!("{}, as of the opening; for backups", volume.description),
     );
+    let (mut snapshots, mut older) = (Vec::new(), Vec::new());
+    for it in node.snapshots().into_iter().filter(|it| !it.given_up) {
+        let description = format!("snapshot: the volume at {}", date(it.created_unix_seconds));
+        let export = read_only(format!("{}@{}", volume.name, it.name), description);
+        let dirty_bitmaps = if it.complete { older.clone() } else { Vec::new() };
+        snapshots.push(nbd::Export { size_bytes: it.size_bytes, dirty_bitmaps, ..export });
+        older.extend(it.complete.then_some(it.name));
+    }
     // Each connection has a moment of its own.
-    let now = nbd::Export { multi_conn: false, ..now };
+    let now = nbd::Export { multi_conn: false, dirty_bitmaps: older, ..now };
     let copies = node.copies().into_iter().map(|copy| {
         let description = match copy.partial {
             true => format!("partial copy: node {}'s volume, as far as it arrived", copy.node),
@@ -38,15 +92,21 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         let description = "copy of writes in flight: their blocks, and zeros elsewhere";
         read_only(format!("{COPY_EXPORT_PREFIX}{}", copy.id), description.into())
     });
-    [volume.clone(), live, now].into_iter().chain(copies).chain(doubt_copies).collect()
+    [volume.clone(), live, now]
+        .into_iter()
+        .chain(copies)
+        .chain(doubt_copies)
+        .chain(snapshots)
+        .collect()
 }
 
-/// Takes one that [`list`] gave.
-pub(super) fn identify(export: &nbd::Export) -> Export {
-    match export.name.strip_prefix(COPY_EXPORT_PREFIX) {
-        Some(id) => Export::Copy(id.parse().expect("no volume's name has this prefix")),
-        None if export.name.ends_with(NOW_SUFFIX) => Export::Now,
-        None => Export::Volume,
+/// Takes one that [`Exports`] has just given.
+pub(super) fn identify(export: &nbd::Export, snapshots: &[SnapshotInfo]) -> Export {
+    match (export.name.strip_prefix(COPY_EXPORT_PREFIX), export.name.split_once('@')) {
+        (Some(id), _) => Export::Copy(id.parse().expect("no volume's name has this prefix")),
+        _ if export.name.ends_with(NOW_SUFFIX) => Export::Now,
+        (_, Some((_, name))) => Export::Copy(id_of(snapshots, name).expect("it is listed")),
+        (None, None) => Export::Volume,
     }
 }
 
@@ -67,11 +127,15 @@ pub(super) fn cost(command: &Command) -> usize {
 }
 
 /// `None` for a flush: every write that has been answered is durable already.
-pub(super) fn request(export: Export, command: Command) -> Option<Request> {
+pub(super) fn request(export: Export, contexts: &Contexts, command: Command) -> Option<Request> {
     Some(match command {
         Command::Flush => return None,
         Command::Allocate { .. } => unreachable!("it is many requests"),
         Command::Read { offset, length } => Request::Read { export, offset, length },
+        Command::BlockStatus { offset, length } if !contexts.since.is_empty() => {
+            let since = contexts.since.iter().flatten().copied().collect();
+            Request::Changes { export, since, with_extents: contexts.has_others, offset, length }
+        }
         Command::BlockStatus { offset, length } => Request::Extents { export, offset, length },
         Command::Write { offset, data } => Request::Write { offset, data },
         Command::Trim { offset, length } => Request::Discard { offset, length },
@@ -83,16 +147,22 @@ pub(super) fn reply(nbd: &mut Connection, reply_to: ReplyTo, result: Result<Repl
     match result {
         Ok(Reply::Done) => nbd.reply_done(reply_to),
         Ok(Reply::Data(parts)) => nbd.reply_read(reply_to, parts),
-        Ok(Reply::Extents(extents)) => {
-            let convert = |extent: twinvol_mirror::Extent| nbd::Extent {
-                length: extent.length.into(),
-                hole: extent.zero,
-                changed: extent.changed,
-            };
-            nbd.reply_block_status(reply_to, &extents.into_iter().map(convert).collect::<Vec<_>>());
+        Ok(Reply::Extents(extents)) => nbd.reply_block_status(reply_to, &convert(extents)),
+        Ok(Reply::Changes { extents, changes }) => {
+            let changes = Vec::from_iter(changes.into_iter().map(convert));
+            nbd.reply_with_dirty_bitmaps(reply_to, &convert(extents), &changes);
         }
         Err(error) => nbd.reply_error(reply_to, errno(error)),
     }
+}
+
+fn convert(extents: Vec<Extent>) -> Vec<nbd::Extent> {
+    let convert = |Extent { length, zero, changed }| nbd::Extent {
+        length: length.into(),
+        hole: zero,
+        changed,
+    };
+    extents.into_iter().map(convert).collect()
 }
 
 pub(super) fn errno(error: RequestError) -> Errno {

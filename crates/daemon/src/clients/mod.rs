@@ -330,7 +330,8 @@ impl Clients {
             since: now,
             allocation: None,
         };
-        if client.edition != exports::edition(node, export) {
+        if client.edition != exports::edition(node, export) || !client.contexts.can_answer(&command)
+        {
             exports::reply(&mut client.nbd, reply_to, Err(RequestError::Replaced));
             client.submitted -= load;
             self.quota.exchange(load, Load::NONE);
@@ -345,7 +346,7 @@ impl Clients {
                 }
                 Err(error) => self.reply(now, node, id as RequestId, Err(error)),
             }
-        } else if let Some(request) = exports::request(export, command) {
+        } else if let Some(request) = exports::request(export, &client.contexts, command) {
             let sent_after = client.date(sent_after);
             let id =
                 self.submitted.insert(submitted(reply_to, Operation::of(&request))) as RequestId;

@@ -122,7 +122,7 @@ mod tests {
             (Query::ResolveExactly(resolution.clone(), DivergenceId(1, 2)), [false, true]),
             (Query::Release(CopyId(1)), [false, true]),
             (Query::Diff { max_ranges: usize::MAX }, [false, false]),
-            (Query::Export { copy: None }, [false, false]),
+            (Query::Export { copy: None, since: None }, [false, false]),
             (Query::Sudo { user: "root".into(), query: Query::Empty.into() }, [false, false]),
             (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
             (Query::Succession, [true, true]),

@@ -1,11 +1,12 @@
-//! Streams the volume, as it was at one moment, or a copy, out of a running node.
+//! Streams the volume, as it was at one moment, or a copy, out of a running node: all of it, or its
+//! changes since a snapshot.
 
 use std::collections::VecDeque;
 use std::io::{BufWriter, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use socket2::Socket;
-use twinvol_admin::control::{Response, write_line};
+use twinvol_admin::control::{Response, Since, write_line};
 use twinvol_admin::report::Range;
 use twinvol_mirror::{Answer, BackupFlaw, Command, CopyId, Export, Reply, Request, RequestError};
 use twinvol_store::BLOCK_BYTES;
@@ -18,8 +19,15 @@ const READ_BYTES: usize = 128 << 10;
 /// Enough to keep a disk busy, and few enough to leave clients their share of it.
 const READS_IN_FLIGHT: usize = 16;
 
-pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Result<()> {
-    let size_bytes = handle.report()?.status.size_bytes;
+pub(super) fn send(
+    handle: &Handle,
+    copy: Option<CopyId>,
+    since: Option<Since>,
+    socket: &Socket,
+) -> Result<()> {
+    let report = handle.report()?;
+    let snapshot = report.snapshots.iter().find(|it| it.copy_id().ok() == copy);
+    let size_bytes = snapshot.map_or(report.status.size_bytes, |it| it.size_bytes);
     let edition = || match copy.map(|id| handle.command(Command::Edition(id))).transpose()? {
         Some(Answer::Edition(edition)) => anyhow::Ok(edition),
         _ => Ok(0),
@@ -28,24 +36,27 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
     // A pipe may take hours over one hole. An instant that is forgotten gives way to a full disk.
     socket.set_write_timeout(None)?;
     let (export, flaw) = match copy {
-        Some(id) => (Export::Copy(id), None),
+        Some(id) => (Export::Copy(id), snapshot.and_then(|it| it.flaw)),
         None => match handle.command(Command::Freeze)? {
             Answer::Frozen(export, flaw) => (export, flaw),
             other => unreachable!("{other:?} is no frozen image"),
         },
     };
     let output = BufWriter::with_capacity(READ_BYTES, socket);
-    let mut sent =
-        Transfer { handle, export, output, in_flight: VecDeque::new() }.run(flaw, size_bytes);
+    let transfer =
+        Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() };
+    let mut sent = transfer.run(flaw);
+    let has_gone =
+        |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
+    if sent.as_ref().is_err_and(has_gone) && (copy.is_none() || snapshot.is_some()) {
+        let uses_snapshot = snapshot.is_some() || since.is_some();
+        sent = Err(anyhow!(
+            "the node gave this export up, since its disk filled up or was replaced{}; make room, or \
+             export on the other node",
+            if uses_snapshot { ", or a snapshot was released" } else { "" }
+        ));
+    }
     if let Export::Frozen(image) = export {
-        let has_gone =
-            |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
-        if sent.as_ref().is_err_and(has_gone) {
-            sent = Err(anyhow!(
-                "the node gave this export up, since its disk filled up or was replaced; make room, or \
-                 export on the other node"
-            ));
-        }
         // Only a node that has stopped or failed can refuse, and its restart thaws everything.
         let _ = handle.command(Command::Thaw(image));
     }
@@ -57,45 +68,74 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
     sent
 }
 
+type Reading = Pending<Result<Reply, RequestError>>;
+
 struct Transfer<'a> {
     handle: &'a Handle,
     export: Export,
+    since: Option<Since>,
+    size_bytes: u64,
     output: BufWriter<&'a Socket>,
-    in_flight: VecDeque<(Range, Pending<Result<Reply, RequestError>>)>,
+    /// Zeros need no read.
+    in_flight: VecDeque<(Range, Option<Reading>)>,
 }
 
 impl Transfer<'_> {
-    fn run(mut self, flaw: Option<BackupFlaw>, size_bytes: u64) -> Result<()> {
+    fn run(mut self, flaw: Option<BackupFlaw>) -> Result<()> {
         if let Some(flaw) = flaw {
             write_line(&mut self.output, &Response::Flawed(flaw))?;
             self.output.flush()?;
         }
-        let mut offset = 0;
-        while offset < size_bytes {
-            let length = u32::try_from(SURVEY_BYTES.min(size_bytes - offset))?;
-            let survey = Request::Extents { export: self.export, offset, length };
-            let Reply::Extents(extents) = self.handle.request(survey).wait()?? else {
-                unreachable!("extents were asked for");
+        if self.since.is_some_and(|it| it.announces) {
+            self.survey(|it, range, is_zero| {
+                Ok(write_line(&mut it.output, &Response::Ahead { range, is_zero })?)
+            })?;
+        }
+        self.survey(|it, range, is_zero| {
+            for piece in split(range, if is_zero { usize::MAX } else { READ_BYTES }) {
+                it.drain_to(READS_IN_FLIGHT - 1)?;
+                match is_zero {
+                    true => it.in_flight.push_back((piece, None)),
+                    false => it.read(piece)?,
+                }
+            }
+            Ok(())
+        })?;
+        self.drain_to(0)?;
+        Ok(self.output.flush()?)
+    }
+
+    /// Visits each range that is to be sent, and says whether it has become zeros.
+    fn survey(&mut self, visit: impl Fn(&mut Self, Range, bool) -> Result<()>) -> Result<()> {
+        let (export, mut offset) = (self.export, 0);
+        while offset < self.size_bytes {
+            let length = u32::try_from(SURVEY_BYTES.min(self.size_bytes - offset))?;
+            let survey = match self.since.map(|it| vec![it.snapshot]) {
+                Some(since) => {
+                    Request::Changes { export, since, with_extents: false, offset, length }
+                }
+                None => Request::Extents { export, offset, length },
+            };
+            let extents = match self.handle.request(survey).wait()?? {
+                Reply::Extents(extents) => extents,
+                Reply::Changes { changes, .. } => changes.concat(),
+                other => unreachable!("{other:?} has no extents"),
             };
             for extent in extents {
                 let range = Range { offset, length: extent.length.into() };
                 offset += range.length;
-                if !extent.zero {
-                    for piece in split(range, READ_BYTES) {
-                        self.drain_to(READS_IN_FLIGHT - 1)?;
-                        self.read(piece)?;
-                    }
+                if if self.since.is_some() { extent.changed } else { !extent.zero } {
+                    visit(self, range, extent.zero)?;
                 }
             }
         }
-        self.drain_to(0)?;
-        Ok(self.output.flush()?)
+        Ok(())
     }
 
     fn read(&mut self, range: Range) -> Result<()> {
         let (offset, length) = (range.offset, u32::try_from(range.length)?);
         let reply = self.handle.request(Request::Read { export: self.export, offset, length });
-        self.in_flight.push_back((range, reply));
+        self.in_flight.push_back((range, Some(reply)));
         Ok(())
     }
 
@@ -103,6 +143,10 @@ impl Transfer<'_> {
         while self.in_flight.len() > limit
             && let Some((range, reply)) = self.in_flight.pop_front()
         {
+            let Some(reply) = reply else {
+                write_line(&mut self.output, &Response::Zeros(range))?;
+                continue;
+            };
             match reply.wait()? {
                 Ok(Reply::Data(parts)) => {
                     write_line(&mut self.output, &Response::Data(range))?;

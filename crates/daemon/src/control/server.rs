@@ -51,7 +51,20 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
             let command = Command::ResolveExactly(resolution, shown);
             handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
         }
-        Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
+        Query::Snapshot(name) => {
+            let Answer::Taken(id) = handle.order_for_disk(Command::Snapshot(name), &asker())?
+            else {
+                unreachable!("a snapshot was asked for");
+            };
+            let taken = handle.report()?.snapshots.into_iter().find(|it| it.id == id.to_string());
+            let taken = taken
+                .context("the snapshot was taken, but has gone already; see `twinvol audit`")?;
+            taken.check_held()?;
+            Ok(Response::Snapshot(taken.into()))
+        }
+        Query::Export { copy, since } => {
+            export::send(handle, copy, since, socket).map(|()| Response::Done)
+        }
         Query::Events { only_now } => {
             events::send(handle, only_now, socket).map(|()| Response::Done)
         }

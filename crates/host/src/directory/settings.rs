@@ -280,6 +280,10 @@ impl Settings {
         self.uri_of(&format!("{}{NOW_SUFFIX}", self.volume))
     }
 
+    pub fn snapshot_uri(&self, name: &str) -> String {
+        self.uri_of(&format!("{}@{name}", self.volume))
+    }
+
     fn uri_of(&self, export: &str) -> String {
         const ESCAPED: &AsciiSet =
             &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');

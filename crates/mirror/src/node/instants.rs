@@ -12,6 +12,7 @@ use crate::instants::Owner;
 use crate::parts::Parts;
 use crate::reads::Source;
 use crate::session::Session;
+use crate::versions::Wish;
 use crate::wire::BackupMessage;
 
 /// For a meeting, a lease or the memo. Under the ten seconds that are promised for an opening.
@@ -84,6 +85,7 @@ impl Node {
             self.instants.give_up_unanswered(versions, out);
         }
         self.instants.answer_durable(versions, out);
+        self.answer_snapshot_commands();
     }
 
     /// A night's backup must not fail for a hiccup, so it waits while the answer is about to change.
@@ -108,10 +110,15 @@ impl Node {
         if is_serving && is_unsettled && out.now < asked_at + LONGEST_WAIT {
             return instants.wanted.push((owner, asked_at));
         }
+        let wish =
+            if let Owner::Command(id) = owner { instants.wishes.remove_entry(&id) } else { None };
         match source {
             Source::Peer if is_serving => owner.refuse(out, Refusal::NotLevel),
             Source::Local(_) if has_unsaved_loss => owner.refuse(out, Refusal::Unsettled),
-            Source::Local(_) if is_serving => instants.take(versions, out, owner, flaw),
+            Source::Local(_) if is_serving => match wish {
+                Some((command, wish)) => self.take_snapshot(command, Wish { flaw, ..wish }),
+                None => instants.take(versions, out, owner, flaw),
+            },
             _ => owner.refuse(out, Refusal::NotServing),
         }
     }

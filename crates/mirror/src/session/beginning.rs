@@ -9,6 +9,7 @@ use super::holding::Holding;
 use super::leaving::Leaving;
 use super::readable::{AlreadyRead, Readable};
 use super::recording::Recording;
+use super::snapshots::Snapshots;
 use super::state::Session;
 use super::verify::Verifier;
 use crate::api::{Lane, Notice};
@@ -99,6 +100,7 @@ impl Session {
             sender: Sender::new(out.now, pacing, feeds),
             receiver: Receiver::default(),
             copies: Copies::new(versions, &met),
+            snapshots: Snapshots::new(&met),
             decisions: Decisions::default(),
             holding,
             verifier: Verifier::default(),

@@ -11,7 +11,7 @@
 //! turn, and `serving` what it means for clients. `pulses` and `comparison` say how the two nodes stand.
 //! `holding` passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
 //! `readable` comes before a full disk gives up a version, and `leaving` before a node gives up
-//! a disk that works. `recording` follows a decision.
+//! a disk that works. `recording` follows a decision. `snapshots` keeps the two lists of those the same.
 
 mod beginning;
 mod comparison;
@@ -26,6 +26,7 @@ mod pulses;
 mod readable;
 mod recording;
 mod serving;
+mod snapshots;
 mod state;
 mod verify;
 

@@ -15,7 +15,7 @@ impl Session {
         let pulse = Pulse {
             missing_blocks: [
                 if self.is_fed() { self.missing_blocks(versions) } else { 0 },
-                versions.missing_in_copies(),
+                self.missing_in_copies(versions),
             ],
             has_started: self.inbound.as_ref().is_some_and(Inbound::has_started),
             is_whole: self.has_whole_replica(versions),
@@ -43,6 +43,13 @@ impl Session {
             parts.out.send(Lane::Control, Message::Pulse(pulse));
             self.our_pulse = Some(pulse);
         }
+    }
+
+    /// With the snapshots, which no turn looks at unless one is lacking.
+    fn missing_in_copies(&self, versions: &Versions) -> u64 {
+        let snapshots =
+            if self.snapshots.are_level() { 0 } else { versions.missing_in_snapshots() };
+        versions.missing_in_copies() + snapshots
     }
 
     /// On both nodes.
@@ -95,7 +102,7 @@ impl Session {
     pub(crate) fn progress(&self, versions: &Versions) -> (u64, u64) {
         let peers = self.peers_pulse.into_iter().flat_map(|pulse| pulse.missing_blocks);
         let left = peers.fold(
-            self.missing_blocks(versions) + versions.missing_in_copies(),
+            self.missing_blocks(versions) + self.missing_in_copies(versions),
             u64::saturating_add,
         );
         (left, self.total_blocks.max(left))

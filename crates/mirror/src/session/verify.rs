@@ -52,8 +52,7 @@ impl Copies {
     /// `None` at the end.
     fn next_entries(&mut self, versions: &Versions, enough: usize) -> Option<Vec<(u32, Entry)>> {
         let (contents, volume) = (versions.contents(), versions.volume());
-        let copies = versions.catalogue().copies().iter().filter_map(|copy| copy.version);
-        let version = copies.filter(|&it| it >= self.version).min()?;
+        let version = versions.catalogue().versions().filter(|&it| it >= self.version).min()?;
         let from = if version == self.version { self.next_block } else { 0 };
         let reach = contents.reach_of_differences([version, volume], from, enough);
         let reach = reach.filter(|_| !contents.is_excerpt(version));

@@ -31,7 +31,7 @@ impl Found {
                 && !contents.is_excerpt(version)
                 && !contents.is_shrunk(version)
                 && version != contents.volume()
-                && catalogue.copies().iter().all(|copy| copy.version != Some(version))
+                && catalogue.versions().all(|it| it != version)
         };
         if !(generations.iter().all(Generation::is_sound)
             && progress.is_sound(volume_blocks)

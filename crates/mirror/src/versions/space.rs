@@ -10,7 +10,7 @@ pub(super) struct Space {
     /// What the store's blocks may take in all, as last measured.
     pub(super) capacity_bytes: Option<u64>,
     pub(super) reserve_bytes: u64,
-    /// The exports' branches, each with the blocks in which it may hold room. `None`: in any.
+    /// The instants and snapshots, each with the blocks in which it may hold room. `None`: in any.
     pub(super) frozen: BTreeMap<VersionId, Option<BlockSet>>,
     /// A fetch waits until so much is free.
     pub(super) wanted_bytes: u64,

@@ -31,6 +31,9 @@ pub(crate) enum CopiesMessage {
     /// That cannot be done, so the copy must wait until the pair is level.
     #[n(6)]
     Declined,
+    /// The sender has branched the second snapshot. Please do the same, and survey the first.
+    #[n(7)]
+    WantBeside(#[n(0)] CopyId, #[n(1)] CopyId),
 }
 
 /// Where a copy differs from the branch, and what its side wrote. It comes in slices.
@@ -46,4 +49,16 @@ pub(crate) struct Survey {
     pub(crate) changed: BlockSet,
     #[n(3)]
     pub(crate) is_last: bool,
+    /// It differs in these blocks too, but has there what that older snapshot has.
+    #[n(4)]
+    pub(crate) as_in_older: Option<Box<AsInOlder>>,
+}
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct AsInOlder {
+    #[n(0)]
+    pub(crate) snapshot: CopyId,
+    #[cbor(n(1), with = "packed")]
+    pub(crate) blocks: BlockSet,
 }

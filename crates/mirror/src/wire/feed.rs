@@ -12,6 +12,7 @@ use super::client::Label;
 use super::copies::Survey;
 use super::decision::DecisionMessage;
 use super::forms::tagged;
+use super::snapshots::Taken;
 use super::twins::{Doubt, Generation, Trail};
 use crate::api::CopyId;
 use crate::change::Change;
@@ -46,6 +47,8 @@ pub(crate) enum Ordered {
     BranchReplica(CopyId),
     /// Before any marks: those of changed blocks only add to the ones that the replica has.
     KeepMarks,
+    #[serde(with = "tagged")]
+    Snapshot(Box<Taken>),
 }
 
 /// All marks have been sent, and every write after `tip` follows. `tip` is durable on the sender.

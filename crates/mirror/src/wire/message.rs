@@ -101,6 +101,7 @@ families! {
     #[serde(with = "tagged")] Service(super::service::ServiceNote): one,
     #[serde(with = "tagged")] Backup(super::backups::BackupMessage): several,
     Ping(super::liveness::Ping): one,
+    #[serde(with = "tagged")] Snapshots(super::snapshots::SnapshotMessage): several,
 }
 
 impl Program {

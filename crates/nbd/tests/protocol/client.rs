@@ -18,6 +18,7 @@ pub(crate) fn exports() -> Vec<Export> {
         size_bytes: SIZE,
         read_only,
         multi_conn: true,
+        dirty_bitmaps: Vec::new(),
     };
     vec![export("sales", false), export("copy", true)]
 }

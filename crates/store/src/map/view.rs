@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::contents::Contents;
+use crate::contents::directory::Segment;
 use crate::contents::rows::{Row, Rows};
 use crate::disk::Disk;
 use crate::entry::{Data, Entry, Location, Place, Source};
@@ -108,8 +109,40 @@ impl Contents {
     /// [`Map::load`](super::Map::load) for a store that is not running. If a page is beyond mending,
     /// each block that it may have named reads as damaged.
     pub fn load_now(&self, disk: &mut dyn Disk, blocks: Range<u32>) -> View<'_> {
+        self.load_segments_now(disk, blocks, |_| true)
+    }
+
+    /// Where the first version differs from the second, or may, in such a store: its entries, and its zeros.
+    pub fn changes_now(
+        &self,
+        disk: &mut dyn Disk,
+        pair: [VersionId; 2],
+        blocks: Range<u32>,
+    ) -> (Vec<(u32, Entry)>, BlockSet) {
+        let may_differ = |it: &Segment| it.keys.iter().any(self.pages_to_compare(pair, it));
+        let view = self.load_segments_now(disk, blocks, may_differ);
+        let (mut entries, mut zeros) = (Vec::new(), crate::block_set::Ascending::default());
+        view.walk(|row| {
+            let [new, old] = pair.map(|it| row.data(it, &self.now()));
+            if new != old || new.is_some_and(|it| it.at == Location::Forgotten) {
+                match view.entry_in(row, pair[0]) {
+                    Some(entry) => entries.push((row.block, entry)),
+                    None => zeros.push(row.block),
+                }
+            }
+        });
+        (entries, zeros.finish())
+    }
+
+    /// The view shows zeros for the segments that are not picked.
+    fn load_segments_now(
+        &self,
+        disk: &mut dyn Disk,
+        blocks: Range<u32>,
+        is_picked: impl Fn(&Segment) -> bool,
+    ) -> View<'_> {
         let parts = self.directory.within(blocks.clone()).map(|(segment, blocks)| {
-            let indexes = segment.pages_of(&blocks);
+            let indexes = if is_picked(segment) { segment.pages_of(&blocks) } else { 0..0 };
             let addresses = indexes.clone().map(|it| segment.address(it, self.geometry()));
             let found = indexes.clone().zip(gather_now(disk, addresses.collect()));
             let mut pages = Vec::from_iter(found.map(|(index, it)| segment.check_page(index, &it)));

@@ -8,11 +8,15 @@ use std::path::Path;
 use anyhow::{Result, anyhow, ensure};
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;
+use twinvol_admin::report::Range;
+use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_host::directory::{Directory, sync_directory};
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::Loss;
+use twinvol_store::BLOCK_BYTES;
 
 use super::draft::Draft;
+use super::overlay::Overlay;
 use super::stream::Stream;
 use crate::args;
 
@@ -25,13 +29,49 @@ enum Destination {
     Stream(Stream),
 }
 
+/// The bytes of the file, whatever its format.
+struct Output {
+    destination: Destination,
+    run_offset: u64,
+    /// Only [`Image::finish`] writes the last one, so a stream that fails is always too short.
+    run: Vec<u8>,
+}
+
+impl Output {
+    fn put(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= RUN_BYTES {
+            self.write_run()?;
+            self.run_offset = offset;
+        }
+        self.run.extend_from_slice(data);
+        Ok(())
+    }
+
+    fn write_run(&mut self) -> io::Result<()> {
+        let written = match &mut self.destination {
+            Destination::File(draft) => draft.write_at(self.run_offset, &self.run),
+            Destination::Stream(stream) => stream.write_at(self.run_offset, &self.run),
+        };
+        self.run.clear();
+        written
+    }
+
+    fn finish(&mut self, length: u64) -> io::Result<()> {
+        self.write_run()?;
+        match &mut self.destination {
+            Destination::File(draft) => draft.seal(length),
+            Destination::Stream(stream) => stream.finish(length),
+        }
+    }
+}
+
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
     pub(super) possible_losses: Vec<Loss>,
-    destination: Destination,
-    run_offset: u64,
-    /// Only [`Self::finish`] writes the last one, so a stream that fails is always too short.
-    run: Vec<u8>,
+    output: Output,
+    /// If it has only the changes since a snapshot.
+    overlay: Option<Overlay>,
+    size_bytes: u64,
     data_bytes: u64,
     unreadable_blocks: u64,
 }
@@ -48,22 +88,45 @@ impl<'a> Image<'a> {
                 Destination::File(Draft::beside(&args.file).map_err(|it| cannot_write(args, it))?)
             }
         };
-        let (possible_losses, run_offset, run, data_bytes, unreadable_blocks) = Default::default();
+        let (possible_losses, overlay, size_bytes, data_bytes, unreadable_blocks) =
+            Default::default();
+        let output = Output { destination, run_offset: 0, run: Vec::new() };
         Ok(Image {
             args,
             possible_losses,
-            destination,
-            run_offset,
-            run,
+            output,
+            overlay,
+            size_bytes,
             data_bytes,
             unreadable_blocks,
         })
     }
 
+    pub(super) fn is_stream(&self) -> bool {
+        matches!(self.output.destination, Destination::Stream(_))
+    }
+
+    /// Before any block.
+    pub(super) fn be_of(&mut self, size_bytes: u64, since: Option<&SnapshotReport>) -> Result<()> {
+        let overlay = since.map(|it| Overlay::new(self.args, it, size_bytes, self.is_stream()));
+        (self.size_bytes, self.overlay) = (size_bytes, overlay.transpose()?);
+        Ok(())
+    }
+
     /// A volume that may lack writes is given with a warning, but not in place of another image.
     pub(super) fn admit_flaw(&self, flaw: impl std::fmt::Display) -> Result<()> {
+        let then = self
+            .args
+            .snapshot
+            .as_ref()
+            .map(|name| format!("the node that took {name} then said: "));
+        let flaw = format!("{}{flaw}", then.unwrap_or_default());
+        self.admit(&flaw)
+    }
+
+    fn admit(&self, flaw: &str) -> Result<()> {
         let args::Export { file, salvage, .. } = self.args;
-        match self.destination {
+        match self.output.destination {
             _ if *salvage => {}
             Destination::File(_) => ensure!(
                 !file.metadata().is_ok_and(|found| found.len() > 0),
@@ -80,13 +143,32 @@ impl<'a> Image<'a> {
 
     /// In the order of the offsets.
     pub(super) fn put(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= RUN_BYTES {
-            self.write_run()?;
-            self.run_offset = offset;
-        }
-        self.run.extend_from_slice(data);
         self.data_bytes += data.len() as u64;
-        Ok(())
+        self.place(Range { offset, length: data.len() as u64 }, Some(data))
+    }
+
+    pub(super) fn put_zeros(&mut self, range: Range) -> Result<()> {
+        self.place(range, None)
+    }
+
+    /// An overlay must not let older data show there, and may have announced these blocks as data.
+    pub(super) fn put_unreadable(&mut self, range: Range) -> Result<()> {
+        self.lack(range.length.div_ceil(BLOCK_BYTES as u64))?;
+        let zeros = vec![0; usize::try_from(range.length)?];
+        self.place(range, self.overlay.is_some().then_some(&zeros))
+    }
+
+    fn place(&mut self, range: Range, data: Option<&[u8]>) -> Result<()> {
+        let written = match (&mut self.overlay, data) {
+            (Some(it), _) => it.put(range, data, &mut |at, bytes| self.output.put(at, bytes)),
+            (None, Some(data)) => self.output.put(range.offset, data),
+            (None, None) => Ok(()),
+        };
+        written.map_err(|error| cannot_write(self.args, error))
+    }
+
+    pub(super) fn foresee(&mut self, range: Range, is_zero: bool) {
+        self.overlay.iter_mut().for_each(|it| it.foresee(range, is_zero));
     }
 
     pub(super) fn lack(&mut self, blocks: u64) -> Result<()> {
@@ -97,15 +179,6 @@ impl<'a> Image<'a> {
         );
         self.unreadable_blocks += blocks;
         Ok(())
-    }
-
-    fn write_run(&mut self) -> Result<()> {
-        let written = match &mut self.destination {
-            Destination::File(draft) => draft.write_at(self.run_offset, &self.run),
-            Destination::Stream(stream) => stream.write_at(self.run_offset, &self.run),
-        };
-        self.run.clear();
-        written.map_err(|error| cannot_write(self.args, error))
     }
 
     /// The other node may have made the earlier image in a cut, which is then all that is left of its writes.
@@ -126,27 +199,29 @@ impl<'a> Image<'a> {
         Ok(())
     }
 
-    pub(super) fn finish(mut self, size_bytes: u64) -> Result<()> {
-        self.write_run()?;
+    pub(super) fn finish(mut self) -> Result<()> {
         let (args, failed) = (self.args, |error| cannot_write(self.args, error));
-        let sizes = format!("{}, holding {}", size(size_bytes), size(self.data_bytes));
-        match &mut self.destination {
-            Destination::File(draft) => draft.seal(size_bytes).map_err(failed)?,
-            Destination::Stream(stream) => stream.finish(size_bytes).map_err(failed)?,
-        }
+        let since = args.since.as_ref().map(|name| format!(" written since {name}"));
+        let (whole, data) = (size(self.size_bytes), size(self.data_bytes));
+        let sizes = format!("{whole}, holding {data}{}", since.unwrap_or_default());
+        let length = match self.overlay.take() {
+            Some(it) => it.finish(&mut |at, bytes| self.output.put(at, bytes)).map_err(failed)?,
+            None => self.size_bytes,
+        };
+        self.output.finish(length).map_err(failed)?;
         if self.unreadable_blocks > 0 {
             let unreadable = blocks(self.unreadable_blocks);
             eprintln!("WARNING: zeros stand in for unreadable data: {unreadable}.");
         }
-        let Destination::File(draft) = &self.destination else {
+        let Destination::File(draft) = &self.output.destination else {
             eprintln!("Sent {sizes}.");
             return Ok(());
         };
         // An export can take hours, in which something else may have taken the name.
         check_file(args)?;
         // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
-        if self.data_bytes == 0 && has_data(&args.file) {
-            self.admit_flaw(BLANK)?;
+        if self.data_bytes == 0 && args.since.is_none() && has_data(&args.file) {
+            self.admit(BLANK)?;
         }
         self.keep_image_of_lost_machine().map_err(failed)?;
         draft.rename(&args.file).map_err(failed)?;

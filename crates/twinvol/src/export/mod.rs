@@ -1,18 +1,22 @@
-//! `twinvol export`: a raw image of the volume or a copy, from a running node or a stopped one.
+//! `twinvol export`: a raw image of the volume, a snapshot or a copy, or the changes since a snapshot,
+//! from a running node or a stopped one.
 
 mod draft;
 mod image;
+mod overlay;
+mod qcow2;
 mod stream;
 
 use std::io;
 
 use anyhow::{Result, bail, ensure};
 use twinvol_admin::control::client::{Connection, unexpected};
-use twinvol_admin::control::{Query, Response};
-use twinvol_admin::report::Report;
+use twinvol_admin::control::{Query, Response, Since};
+use twinvol_admin::report::snapshots::SnapshotReport;
+use twinvol_admin::report::{Range, Report};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
-use twinvol_mirror::{BackupFlaw, CopyId, Export, Offline, Refusal};
+use twinvol_mirror::{BackupFlaw, CopyId, Export, Offline, Refusal, Walked};
 use twinvol_store::BLOCK_BYTES;
 
 use self::image::Image;
@@ -27,21 +31,44 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
         directory.settings()?;
     }
     let mut image = Image::begin(args)?;
-    let size_bytes = match Connection::open(&directory)? {
+    match Connection::open(&directory)? {
         Some(daemon) => read_from_daemon(&directory, &daemon.report()?, &mut image)?,
         None => read_from_disk(&directory, &mut image)?,
-    };
-    image.finish(size_bytes)
+    }
+    image.finish()
+}
+
+/// Tells the image what it is of. Returns the snapshots that are named: that one, and the older one.
+fn choose<'a>(
+    image: &mut Image<'_>,
+    all: &'a [SnapshotReport],
+    volume_bytes: u64,
+) -> Result<[Option<&'a SnapshotReport>; 2]> {
+    let held =
+        |name: &Option<String>| name.as_ref().map(|it| SnapshotReport::held(all, it)).transpose();
+    let (snapshot, since) = (held(&image.args.snapshot)?, held(&image.args.since)?);
+    if let Some(since) = since {
+        snapshot.into_iter().chain([since]).try_for_each(SnapshotReport::check_complete)?;
+        let mut older = all.iter().take_while(|it| snapshot.is_none_or(|meant| meant.id != it.id));
+        ensure!(
+            older.any(|it| it.id == since.id),
+            "--since needs the older of two snapshots; `twinvol snapshots` lists them, oldest first"
+        );
+    }
+    image.be_of(snapshot.map_or(volume_bytes, |it| it.size_bytes), since)?;
+    Ok([snapshot, since])
 }
 
 fn is_partial(report: &Report, id: CopyId) -> bool {
     report.copies.iter().any(|copy| copy.partial && copy.id == id.to_string())
 }
 
-/// Returns the volume's size.
-fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_>) -> Result<u64> {
+fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_>) -> Result<()> {
     let mut daemon = Connection::require(directory)?;
-    let mut response = daemon.ask(&Query::Export { copy: image.args.copy })?;
+    let [snapshot, since] = choose(image, &before.snapshots, before.status.size_bytes)?
+        .map(|it| it.map(SnapshotReport::copy_id).transpose());
+    let since = since?.map(|snapshot| Since { snapshot, announces: image.is_stream() });
+    let mut response = daemon.ask(&Query::Export { copy: snapshot?.or(image.args.copy), since })?;
     // The image's moment lies between the two reports.
     if let Some(id) = image.args.copy
         && (is_partial(before, id) || is_partial(&Connection::require(directory)?.report()?, id))
@@ -58,32 +85,50 @@ fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_
                 daemon.read_data(&mut data)?;
                 image.put(range.offset, &data)?;
             }
-            Response::Unreadable(range) => image.lack(range.length.div_ceil(BLOCK_BYTES as u64))?,
-            Response::Done => return Ok(before.status.size_bytes),
+            Response::Unreadable(range) => image.put_unreadable(range)?,
+            Response::Zeros(range) => image.put_zeros(range)?,
+            Response::Ahead { range, is_zero } => image.foresee(range, is_zero),
+            Response::Done => return Ok(()),
             _ => return Err(unexpected()),
         }
         response = daemon.next_response()?;
     }
 }
 
-/// Returns the volume's size.
-fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<u64> {
+fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let lock = directory.lock()?;
     let mut files = directory.open_store(&lock, false)?;
     directory.check_if_overwritten(&mut files, false);
     let memo = MemoFile::peek(directory.memo());
     let store = Offline::with_memo(&mut files, memo.as_deref())?;
-    let export = image.args.copy.map_or(Export::Volume, Export::Copy);
-    check_stopped(image, &store, memo.as_deref(), files.home())?;
+    let snapshots = SnapshotReport::list(store.snapshots(), None);
+    let [snapshot, since] = choose(image, &snapshots, store.identity().size_bytes)?;
+    let export = if let Some(snapshot) = snapshot {
+        snapshot.check_complete()?;
+        snapshot.flaw.into_iter().try_for_each(|flaw| image.admit_flaw(flaw))?;
+        Export::Copy(snapshot.copy_id()?)
+    } else {
+        check_stopped(image, &store, memo.as_deref(), files.home())?;
+        image.args.copy.map_or(Export::Volume, Export::Copy)
+    };
     image.lack(store.unreadable_blocks(export).ok_or(Refusal::NoSuchCopy)?)?;
-    store.read_all(&mut files, export, &mut |offset, block| {
-        let taken = match block {
-            Some(data) => image.put(offset, data),
-            None => image.lack(1),
+    let since = since.map(SnapshotReport::copy_id).transpose()?;
+    let block = |offset| Range { offset, length: BLOCK_BYTES as u64 };
+    if since.is_some() && image.is_stream() {
+        store.walk(&mut files, export, since, false, &mut |offset, found| {
+            image.foresee(block(offset), matches!(found, Walked::Zeros));
+            Ok(())
+        })?;
+    }
+    store.walk(&mut files, export, since, true, &mut |offset, found| {
+        let taken = match found {
+            Walked::Data(data) => image.put(offset, data),
+            Walked::Zeros => image.put_zeros(block(offset)),
+            Walked::Unread => image.put_unreadable(block(offset)),
         };
         taken.map_err(|error| io::Error::other(format!("{error:#}")))
     })?;
-    Ok(store.identity().size_bytes)
+    Ok(())
 }
 
 /// No daemon is there to refuse, and a nightly backup reads no warnings.

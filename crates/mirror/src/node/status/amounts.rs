@@ -24,7 +24,8 @@ impl Node {
         status.first_change_unix_seconds =
             versions.first_change_unix_seconds().filter(|_| changed_blocks > 0);
         status.doubt_blocks = doubt_blocks;
-        status.missing_blocks = missing + versions.missing_in_copies();
+        status.missing_blocks =
+            missing + versions.missing_in_copies() + versions.missing_in_snapshots();
         status.unmirrored_blocks =
             on_one_disk.fold(self.unmirrored_in_volume(), u64::saturating_add);
         status.peer_unmirrored_blocks = missing

@@ -17,6 +17,7 @@ impl Node {
             disk_syncs_total: disk.syncs,
             disk_written_bytes_total: disk.written_bytes,
             checkpoints_total: disk.dumps,
+            snapshots_given_up_total: self.parts.versions.snapshots().given_up_total,
             ..self.parts.out.counters.clone()
         };
     }

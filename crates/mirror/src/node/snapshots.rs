@@ -1,0 +1,74 @@
+//! Taking and releasing a snapshot, and when the operator is answered.
+
+use super::state::{Node, Phase};
+use crate::api::{Answer, Asker, CommandId, CopyId, Denial, Refusal, SnapshotInfo};
+use crate::instants::Owner;
+use crate::versions::Wish;
+
+impl Node {
+    /// Oldest first.
+    pub fn snapshots(&self) -> Vec<SnapshotInfo> {
+        self.parts.versions.snapshots().describe(self.parts.versions.contents())
+    }
+
+    /// A node that may give no backup gives none by way of a snapshot either, unless that was fit to be one.
+    pub fn may_open_snapshot(&self, id: CopyId) -> Result<(), Denial> {
+        let flaw = self.parts.versions.snapshots().get(id).and_then(|it| it.listing.wish.flaw);
+        let flaw = flaw.and_then(|_| self.backup_flaw(self.settled_at()));
+        flaw.map_or(Ok(()), |flaw| Err(Denial::NoBackup(flaw)))
+    }
+
+    /// It waits for the same things as any instant.
+    pub(super) fn want_snapshot(
+        &mut self,
+        command: CommandId,
+        name: String,
+        asker: Option<Asker>,
+    ) -> Result<(), Refusal> {
+        self.parts.versions.may_take_snapshot(&name)?;
+        let wish = Wish { name, node: self.identity().node.clone(), asker, flaw: None };
+        self.instants.wishes.insert(command, wish);
+        self.try_instant(Owner::Command(command), self.parts.out.now);
+        Ok(())
+    }
+
+    pub(super) fn take_snapshot(&mut self, command: CommandId, wish: Wish) {
+        let taken = match &mut self.phase {
+            Phase::Session(session) if session.volumes_are_level() => {
+                session.take_snapshot(&mut self.parts, command, wish)
+            }
+            _ => self.parts.versions.take_snapshot(wish).map(|it| Some(it.id)),
+        };
+        match taken {
+            Ok(id) => self.instants.on_both.extend(id.map(|id| (command, id, Answer::Taken(id)))),
+            Err(refusal) => self.parts.out.answer(command, Err(refusal)),
+        }
+        self.parts.out.goes_on = true;
+    }
+
+    pub(super) fn release_snapshot(
+        &mut self,
+        command: CommandId,
+        id: CopyId,
+        asker: Option<Asker>,
+    ) {
+        self.parts.versions.release_snapshot(id, asker);
+        self.instants.on_both.push((command, id, Answer::Done));
+    }
+
+    /// In each turn. If the link has gone, this disk will do, since the peer hears at the next meeting.
+    pub(super) fn answer_snapshot_commands(&mut self) {
+        let (versions, on_both) = (&self.parts.versions, &mut self.instants.on_both);
+        if let Phase::Session(session) = &mut self.phase {
+            let answered = session.snapshots.take_answered();
+            on_both.extend(answered.map(|(command, id)| (command, id, Answer::Taken(id))));
+        }
+        let session = self.phase.session();
+        let is_due = |it: &mut (_, CopyId, _)| {
+            !session.is_some_and(|session| session.snapshots.awaits_peer(versions, it.1))
+        };
+        for (command, _, answer) in on_both.extract_if(.., is_due) {
+            self.deferred.push((versions.ticket(), command, answer));
+        }
+    }
+}

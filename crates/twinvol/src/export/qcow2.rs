@@ -1,0 +1,171 @@
+//! The changes since an older backup, as a qcow2 image that lies over it. It is laid out in one pass,
+//! so that it can go to a pipe:
+//!
+//! ```text
+//! | header | data ... | its L2 table | data ... | its L2 table | reference counts | their table | L1 |
+//! ```
+//!
+//! Only the header depends on what follows, and on no more than its length.
+
+use twinvol_store::BLOCK_BYTES;
+
+pub(super) const MAGIC: [u8; 4] = *b"QFI\xfb";
+pub(super) const MAX_BACKING_NAME_BYTES: usize = 1023;
+const BACKING_FORMAT: u32 = 0xe279_2aca;
+const HAS_SUBCLUSTERS: u64 = 1 << 4;
+/// In an entry: nothing else refers to its cluster.
+const COPIED: u64 = 1 << 63;
+const READS_AS_ZEROS: u64 = 1;
+/// QEMU bounds the L1 table. So a larger volume needs clusters of several blocks, with *subclusters*.
+const MOST_BYTES_IN_SMALL_CLUSTERS: u64 = 7 << 40;
+
+/// Some bytes of the file, with their offset.
+pub(super) type Piece = (u64, Vec<u8>);
+
+/// The older backup, as QEMU is to find it.
+#[derive(Clone)]
+pub(super) struct Backing {
+    pub(super) name: Vec<u8>,
+    pub(super) format: &'static str,
+}
+
+pub(super) struct Layout {
+    size_bytes: u64,
+    cluster_bytes: u64,
+    /// Of the file so far.
+    length: u64,
+    /// Where each L2 table is, by its index.
+    l1: Vec<(u64, u64)>,
+    /// The one that is being filled.
+    l2: Option<(u64, Vec<u64>)>,
+}
+
+/// Where the parts after the last L2 table begin, and where they end.
+struct Tail {
+    counts: u64,
+    count_table: u64,
+    l1: u64,
+    end: u64,
+}
+
+fn bytes_of(entries: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    entries.into_iter().flat_map(u64::to_be_bytes).collect()
+}
+
+fn small<T: TryFrom<u64>>(number: u64) -> T {
+    T::try_from(number).ok().expect("the volume's size bounds it")
+}
+
+impl Layout {
+    pub(super) fn new(size_bytes: u64) -> Layout {
+        let blocks = if size_bytes > MOST_BYTES_IN_SMALL_CLUSTERS { 4 } else { 1 };
+        let cluster_bytes = blocks * BLOCK_BYTES as u64;
+        Layout { size_bytes, cluster_bytes, length: cluster_bytes, l1: Vec::new(), l2: None }
+    }
+
+    fn has_subclusters(&self) -> bool {
+        self.cluster_bytes > BLOCK_BYTES as u64
+    }
+
+    /// Of the volume, for each L2 table.
+    fn span(&self) -> u64 {
+        self.cluster_bytes * self.cluster_bytes / if self.has_subclusters() { 16 } else { 8 }
+    }
+
+    /// Takes the next block that has changed. Returns a table that is finished, and where its data goes.
+    pub(super) fn place(&mut self, offset: u64, is_zero: bool) -> (Option<Piece>, u64) {
+        let (index, has_subclusters) = (offset / self.span(), self.has_subclusters());
+        let cluster: usize = small(offset % self.span() / self.cluster_bytes);
+        let is_elsewhere = self.l2.as_ref().is_some_and(|it| it.0 != index);
+        let finished = if is_elsewhere { self.end_table() } else { None };
+        let (_, table) =
+            self.l2.get_or_insert_with(|| (index, vec![0; small(self.cluster_bytes / 8)]));
+        let (entry, within) =
+            (cluster << usize::from(has_subclusters), offset % self.cluster_bytes);
+        if has_subclusters {
+            // A bit for each 512 bytes that hold data, and above those one for each that are zeros.
+            table[entry + 1] |= 0xff << (within / 512 + 32 * u64::from(is_zero));
+        } else if is_zero {
+            table[entry] = READS_AS_ZEROS;
+        }
+        if !is_zero && table[entry] == 0 {
+            table[entry] = self.length | COPIED;
+            self.length += self.cluster_bytes;
+        }
+        (finished, (table[entry] & !COPIED) + within)
+    }
+
+    pub(super) fn end_table(&mut self) -> Option<Piece> {
+        let ((index, table), at) = (self.l2.take()?, self.length);
+        self.l1.push((index, at));
+        self.length += self.cluster_bytes;
+        Some((at, bytes_of(table)))
+    }
+
+    fn tail(&self) -> Tail {
+        assert!(self.l2.is_none(), "the last table has been ended");
+        let whole = |bytes: u64| bytes.next_multiple_of(self.cluster_bytes);
+        let (counts, l1_bytes) = (self.length, whole(self.size_bytes.div_ceil(self.span()) * 8));
+        let mut counted = counts + l1_bytes;
+        // The counts count their own clusters too.
+        loop {
+            let count_table = counts + whole(counted / self.cluster_bytes * 2);
+            let l1 = count_table + whole((count_table - counts) / self.cluster_bytes * 8);
+            if std::mem::replace(&mut counted, l1 + l1_bytes) == counted {
+                return Tail { counts, count_table, l1, end: counted };
+            }
+        }
+    }
+
+    pub(super) fn file_bytes(&self) -> u64 {
+        self.tail().end
+    }
+
+    /// All that follows the last table, in order.
+    pub(super) fn rest(&self) -> impl Iterator<Item = Piece> {
+        let (Tail { counts, count_table, l1, end }, cluster) = (self.tail(), self.cluster_bytes);
+        let places = (counts..count_table).step_by(small(cluster));
+        let ones = places.clone().map(move |at| {
+            let left = end / cluster - (at - counts) / 2;
+            (at, 1u16.to_be_bytes().repeat(small(left.min(cluster / 2))))
+        });
+        let entries =
+            self.l1.iter().map(move |(index, at)| (l1 + index * 8, bytes_of([at | COPIED])));
+        ones.chain([(count_table, bytes_of(places))]).chain(entries)
+    }
+
+    pub(super) fn header(&self, Backing { name, format }: &Backing) -> Vec<u8> {
+        const FIXED_BYTES: u32 = 104;
+        // The format's extension, and the end of the extensions.
+        const NAME_AT: u64 = FIXED_BYTES as u64 + 16 + 8;
+        let Tail { count_table, l1, .. } = self.tail();
+        let short = |number: u64| small::<u32>(number).to_be_bytes();
+        let mut header = [
+            &MAGIC[..],
+            &short(3),
+            &NAME_AT.to_be_bytes(),
+            &short(name.len() as u64),
+            &self.cluster_bytes.ilog2().to_be_bytes(),
+            &self.size_bytes.to_be_bytes(),
+            // No encryption.
+            &[0; 4],
+            &short(self.size_bytes.div_ceil(self.span())),
+            &l1.to_be_bytes(),
+            &count_table.to_be_bytes(),
+            &short((l1 - count_table) / self.cluster_bytes),
+            // No snapshots of QEMU's own.
+            &[0; 12],
+            &(HAS_SUBCLUSTERS * u64::from(self.has_subclusters())).to_be_bytes(),
+            &[0; 16],
+            // A count has 2^4 bits.
+            &short(4),
+            &FIXED_BYTES.to_be_bytes(),
+            &BACKING_FORMAT.to_be_bytes(),
+            &short(format.len() as u64),
+            format.as_bytes(),
+        ]
+        .concat();
+        header.resize(small(NAME_AT), 0);
+        [&header[..], name].concat()
+    }
+}
