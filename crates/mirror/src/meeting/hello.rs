@@ -55,6 +55,11 @@ impl Hello {
         }
     }
 
+    pub(crate) fn after_downtime(mut self, was_down: bool) -> Hello {
+        self.memo.was_down = was_down;
+        self
+    }
+
     /// What a disk that is out says may not be durable, and it can record nothing that it is told.
     pub(super) fn both_have_disks(&self, other: &Hello) -> bool {
         self.disk != DiskState::Out && other.disk != DiskState::Out

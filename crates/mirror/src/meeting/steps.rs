@@ -45,13 +45,7 @@ pub(crate) struct Meeting {
 }
 
 impl Meeting {
-    pub(crate) fn new(
-        versions: &Versions,
-        mut ours: Hello,
-        was_down: bool,
-        now: Duration,
-    ) -> Meeting {
-        ours.memo.was_down = was_down;
+    pub(crate) fn new(versions: &Versions, ours: Hello, was_down: bool, now: Duration) -> Meeting {
         let hello_at =
             Some(if ours.disk == DiskState::Out { Ticket::default() } else { versions.ticket() });
         Meeting {

@@ -261,3 +261,30 @@ fn a_sale_is_a_possible_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine
         assert_eq!(losses(&pair), [1; 2]);
     }
 }
+
+#[test]
+fn a_last_sale_is_a_possible_loss_although_the_nodes_first_meet_while_its_disk_is_out() {
+    let mut unreported = Vec::new();
+    for (seed, seller) in (0..6).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
+        let mut pair = selling(usual(seed), seller, false);
+        let backup = pair.back_up(seller.peer());
+        pair.write(seller, 1);
+        pair.lose_power(seller);
+        pair.fail_disk(seller, Some(0));
+        pair.fail_reads(seller, true);
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        pair.run_for(millis(3000));
+        assert_eq!(pair.state(seller), Some(State::Failed));
+        if seed % 2 == 1 {
+            _ = pair.try_write(seller, 2);
+        }
+        pair.fail_disk(seller, None);
+        pair.fail_reads(seller, false);
+        assert!(pair.attach(seller, true));
+        pair.run_for(millis(3000));
+        unreported.extend((losses(&pair) != [1; 2]).then_some((seed, seller)));
+    }
+    assert_eq!(unreported, []);
+}
