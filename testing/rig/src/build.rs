@@ -6,6 +6,10 @@ use std::process::{Command, Stdio};
 
 /// Cargo builds no other package's binaries for a test, and a stale daemon would prove nothing.
 pub fn build_daemon() -> PathBuf {
+    // `make test` has built it, and another build would replace the file that other tests run.
+    if let Some(built) = env::var_os("BUILT_DAEMON") {
+        return built.into();
+    }
     let cargo = Path::new(env!("CARGO"));
     let toolchain = cargo.parent().unwrap().display();
     // `make test` runs tests under sudo, but what they build must stay the user's.
