@@ -106,7 +106,7 @@ impl Paging {
             unparked_blocks: 3,
             bucket_changes: 24,
             file_slots: 256,
-            min_log_blocks: 64,
+            min_log_blocks: 80,
             record_reserve_blocks: 32,
             unjournaled_blocks: 24,
             visit_moves: 24,

@@ -64,7 +64,7 @@ pub(crate) fn cells(blocks: u64, awaited: u64, contents: &Contents, tuning: &Tun
     let for_trims = if contents.versions.others.is_empty() { 0 } else { segments };
     let step = CELLS_IN_TRANSIT + segments / 16;
     let wanted = least + for_trims + step;
-    Need { least, wanted, steps: [1, step], most: [2 * (wanted + segments); 2] }
+    Need { least, wanted, steps: [1, step], most: [wanted, 2 * (wanted + segments)] }
 }
 
 /// `puts` is the most that the recent changes have had of late.
@@ -76,7 +76,7 @@ pub(crate) fn slots(blocks: u64, puts: u64, contents: &Contents, tuning: &Tuning
     Need {
         least,
         wanted,
-        steps: [least_step, step],
+        steps: [least_step.min(contents.geometry().zone_blocks.into()), step],
         most: [least + least_step, wanted.max(puts) + 2 * step],
     }
 }

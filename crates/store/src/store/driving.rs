@@ -280,7 +280,7 @@ impl Store {
             self.space.deadline(&self.commits),
             self.io.deadline(),
             self.sweep.deadline(oldest_read).filter(|_| !self.has_large_batch()),
-            self.sweep.pace.deadline(&self.contents, paging),
+            self.sweep.pace.deadline(&self.contents, paging).filter(|_| !self.has_large_batch()),
             self.cache.next_scrub(paging.scrub_lap, &self.contents.directory),
         ]
         .into_iter()

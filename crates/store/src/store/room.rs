@@ -90,7 +90,7 @@ impl Store {
         let may_free = !self.sweep.has_done_all_it_can(&self.contents)
             || self.space.is_making_room()
             || self.checkpoints.holds_zones(&self.contents, &self.commits);
-        may_free && !self.is_obstructed()
+        may_free && !self.is_obstructed() && !self.sweep.is_stuck
     }
 
     /// What a poll can change of the room, without an operation whose end would announce it.
@@ -197,7 +197,8 @@ impl Store {
             log.reserved >= self.sweep.pace.limit || self.space.cannot_grow(File::Log);
         let lacks_log = (wanted > 0 && log.unused < self.log_needed(wanted) && is_log_at_limit)
             || self.demand.lacks_zones;
-        self.sweep.is_awaited = lacks_log || self.space.is_tight();
+        self.sweep.is_cramped = self.space.is_tight();
+        self.sweep.is_awaited = lacks_log || self.sweep.is_cramped;
         let parts = (&self.contents, &self.commits, &self.tuning);
         let changes =
             self.space.poll(now, needs, wanted > 0 && !is_making_room, parts, &mut self.io);

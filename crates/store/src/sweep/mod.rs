@@ -87,6 +87,8 @@ pub(crate) struct Sweep {
     pub(crate) pace: Pace,
     /// Writes wait for what the sweep can free.
     pub(crate) is_awaited: bool,
+    /// The file system is full.
+    pub(crate) is_cramped: bool,
     visits: BTreeMap<VisitId, Visit>,
     begun: u64,
     cursor: u32,
@@ -104,6 +106,8 @@ pub(crate) struct Sweep {
     has_chores: bool,
     /// Since when writes have waited for a disk that fails to read.
     blind_since: Option<Duration>,
+    /// That has lasted too long for more writes to wait.
+    pub(crate) is_stuck: bool,
     pub(crate) visits_made: u64,
 }
 
@@ -328,7 +332,7 @@ impl Sweep {
         let visit = self.visits.remove(&done?)?;
         let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
         self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
-        self.blind_since = None;
+        (self.blind_since, self.is_stuck) = (None, false);
         let (old, new) = (&writing.1.old, &writing.1.swept.segments);
         let has_shrunk = 2 * new.iter().map(|it| it.keys.len()).sum::<usize>() <= old[0].keys.len();
         if new.iter().any(|it| it.has_vacancies)
@@ -345,13 +349,11 @@ impl Sweep {
     }
 
     /// A disk that fails to read is tried again and again, while the log has room for the writes.
+    /// If it lacks that because the disk is full, they fail as they would on any full disk.
     fn bear_with(&mut self, now: Duration, error: DiskError) -> Result<(), DiskError> {
         self.blind_since = self.blind_since.filter(|_| self.is_awaited).or(Some(now));
-        if self.blind_since.is_some_and(|since| now >= since + PATIENCE) {
-            Err(error)
-        } else {
-            Ok(())
-        }
+        self.is_stuck = self.blind_since.is_some_and(|since| now >= since + PATIENCE);
+        if self.is_stuck && !self.is_cramped { Err(error) } else { Ok(()) }
     }
 
     pub(crate) fn segments_read(

@@ -18,6 +18,7 @@ pub(crate) const LEAST_DEPTH: usize = 4;
 pub(crate) const MOST_DEPTH: usize = 128;
 const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
+const LEAST_SLEEP: Duration = Duration::from_millis(20);
 
 /// In blocks.
 #[derive(Clone, Copy)]
@@ -143,6 +144,9 @@ impl Pace {
     pub(crate) fn deadline(&self, contents: &Contents, paging: &Paging) -> Option<Duration> {
         let is_fading = self.lag as u64 > paging.min_log_blocks / 16
             || self.peak_puts() > contents.recent.counts.puts;
-        self.last.filter(|_| is_fading).map(|(_, then)| then + paging.burst / 16).or(self.lull)
+        self.last
+            .filter(|_| is_fading)
+            .map(|(_, then)| then + (paging.burst / 16).max(LEAST_SLEEP))
+            .or(self.lull)
     }
 }

@@ -6,7 +6,7 @@ use super::disk::Chaos;
 use super::rig::{Rig, data, value_in};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::entry::Address;
-use crate::{Contents, Mark, OpenError, Tuning};
+use crate::{Contents, Mark, OpenError, Room, Tuning};
 
 const BLOCKS: u32 = 70;
 
@@ -138,17 +138,35 @@ fn writes_go_on_while_reads_fail_for_a_moment_and_nothing_is_lost() {
 
 #[test]
 fn a_disk_that_reads_nothing_fails_once_writes_wait_and_loses_nothing_to_the_sweep() {
-    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
-    rig.write([(0, 1)]);
+    let mut tuning = Tuning::tiny();
+    tuning.paging.max_log_blocks = tuning.paging.min_log_blocks;
+    let (mut rig, mut written) = (Rig::new(BLOCKS, tuning), 0);
     rig.disk.is_blind = true;
-    rig.disk.capacity = Some(0);
     rig.wait_for(|store| {
-        store.room(1000);
+        if store.room(1) == Room::Yes {
+            store.write(store.contents().volume(), written, data(1), Mark::Alone);
+            written += 1;
+        }
         store.failure().cloned()
     });
-    (rig.disk.is_blind, rig.disk.capacity) = (false, None);
+    rig.disk.is_blind = false;
     rig.restart();
-    assert_eq!(rig.read(0..1), [(0, Some(1))]);
+    assert!(written > 0);
+    assert_eq!(rig.read(0..BLOCKS), Vec::from_iter((0..written).map(|it| (it, Some(1)))));
+}
+
+#[test]
+fn a_full_disk_that_reads_nothing_for_a_while_refuses_writes_and_does_not_fail() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    rig.write([(0, 1)]);
+    (rig.disk.is_blind, rig.disk.capacity) = (true, Some(0));
+    assert!(!rig.has_room(1000));
+    rig.pass(Duration::from_secs(10));
+    (rig.disk.is_blind, rig.disk.capacity) = (false, None);
+    rig.pass(Duration::from_secs(1));
+    rig.write([(1, 2)]);
+    rig.sweep_all();
+    assert_eq!(rig.read(0..2), [(0, Some(1)), (1, Some(2))]);
 }
 
 #[test]

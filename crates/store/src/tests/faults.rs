@@ -285,13 +285,6 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
     assert!(totals.iter().all(|&it| it > 5 * (end - first)), "too little has happened");
 }
 
-/// An open bug, whose cause is not known.
-#[test]
-#[should_panic = "the store spins"]
-fn a_store_comes_to_rest_after_the_faults_of_seed_1267() {
-    run(1267);
-}
-
 #[test]
 fn breaking_any_rule_of_the_paged_store_fails_the_model() {
     use Rule::*;

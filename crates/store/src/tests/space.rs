@@ -128,3 +128,15 @@ fn a_write_now_and_then_neither_grows_the_log_nor_punches_it() {
         }
     }
 }
+
+#[test]
+fn a_store_sleeps_while_a_large_record_waits_for_room_in_the_log() {
+    let mut rig = Rig::new(100, Tuning::tiny());
+    rig.write([(0, 1)]);
+    rig.disk.capacity = Some(0);
+    rig.store.log(Record::Note { key: crate::NoteKey(7, 7), bytes: vec![1; 1 << 20].into() });
+    assert!(rig.pass(Duration::from_secs(5)) < 1000);
+    assert!(rig.store.blocked_by().is_some());
+    rig.disk.capacity = None;
+    rig.commit();
+}
