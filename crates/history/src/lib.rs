@@ -109,6 +109,11 @@ impl Tip {
         self.0.get(&generation).copied().unwrap_or(0)
     }
 
+    /// This needs no walk through the history, and is the usual case.
+    fn names_all(&self, part: &Tip) -> bool {
+        part.write_numbers().all(|it| self.count_of(it.generation) >= it.count)
+    }
+
     pub fn newest(&self) -> Option<GenerationId> {
         self.0.keys().next_back().copied()
     }
@@ -257,7 +262,7 @@ impl History {
 
     /// Whether `whole` provably has every write of `part`.
     pub fn contains(&self, whole: &Tip, part: &Tip) -> bool {
-        self.beyond(part, whole).next().is_none()
+        whole.names_all(part) || self.beyond(part, whole).next().is_none()
     }
 
     /// Whether the clients of `node` provably made every write of `tip` that `base` lacks.
@@ -267,7 +272,8 @@ impl History {
     }
 
     pub fn has(&self, tip: &Tip, write: WriteNumber) -> bool {
-        self.contains(tip, &Tip::from_iter([write]))
+        tip.count_of(write.generation) >= write.count
+            || self.go_back_to(write.generation, &mut tip.clone()) >= write.count
     }
 
     /// [`Self::has`] for many writes, and any of several tips. It walks the history once at most.
@@ -300,6 +306,9 @@ impl History {
 
     /// The write numbers of `part` that `whole` cannot be shown to have.
     pub fn lacking(&self, whole: &Tip, part: &Tip) -> Tip {
+        if whole.names_all(part) {
+            return Tip::default();
+        }
         let mut whole = whole.clone();
         let is_lacked = |it: &WriteNumber| self.go_back_to(it.generation, &mut whole) < it.count;
         part.write_numbers().rev().filter(is_lacked).collect()

@@ -86,3 +86,7 @@ impl<T> IndexMut<Side> for [T; 2] {
         &mut self[side as usize]
     }
 }
+
+/// The daemon's. With the C library's, a seventh of a run goes on allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

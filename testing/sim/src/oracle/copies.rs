@@ -422,9 +422,9 @@ impl Oracle {
             && self.orders.iter().any(is_loser)
             && !self.nodes[side].claims.merging
             && node.state_on_link() == State::Resyncing
-            && (node.status().freshness == Freshness::Current || node.lacks_lease())
+            && (node.status_without_history().freshness == Freshness::Current || node.lacks_lease())
             && !node
-                .status()
+                .status_without_history()
                 .history
                 .iter()
                 .map(|it| &it.id)

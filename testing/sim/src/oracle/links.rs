@@ -137,7 +137,7 @@ impl Oracle {
             self.is_connected(side, sight.calm, !was.connected);
         }
         if self.may_be_exclusive() || !(claims.connected && was.connected) {
-            let status = sight.node.status();
+            let status = sight.node.status_without_history();
             self.observe_holds(side, sight, &status);
             self.observe_knowledge(side, sight, &status);
         }
@@ -147,7 +147,7 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         if sight.has_met {
             let is_stranger = matches!(
-                sight.node.status().rule,
+                sight.node.status_without_history().rule,
                 Some(Rule::OtherVolume | Rule::OtherSize | Rule::SameNode | Rule::NoSharedHistory)
             );
             watched.met_on = sight.link.filter(|_| !is_stranger);
@@ -179,10 +179,10 @@ impl Oracle {
         if (state == State::Connected && was.connected) || !has_news {
             return was;
         }
-        let status = sight.node.status();
+        let status = sight.node.status_without_history();
         let behind = status.freshness == Freshness::Behind;
         assert!(state != State::Connected || !behind, "{side} is connected, and yet behind");
-        let remembered = status.remembered_generations;
+        let remembered = sight.node.remembered_generations();
         let usual = self.config.history_generations as u64;
         // The newest half stays, whatever else is named.
         let most = || usual.max(usual / 2 + ALWAYS_NAMED) + self.may_be_named();
@@ -243,9 +243,12 @@ impl Oracle {
         watched.outdated.set(is_outdated, self.tick);
         watched.is_joining = state == State::Joining;
 
-        let history = Vec::from_iter(status.history.into_iter().map(|it| (it.id, it.writes)));
-        watched.history_moved = history != watched.history;
-        watched.history = history;
+        // Unequal tips may name the same writes.
+        watched.history_moved = watched.tip != *sight.node.tip() && {
+            watched.tip = sight.node.tip().clone();
+            let history = sight.node.status().history.into_iter().map(|it| (it.id, it.writes));
+            std::mem::replace(&mut watched.history, history.collect()) != watched.history
+        };
         let merging = self.config.auto_merge
             && (state, status.rule) == (State::Resyncing, Some(Rule::BothWrote))
             && (was.merging || !(was.diverged || was.sharing));
@@ -352,7 +355,8 @@ impl Oracle {
             self.link = Link { id, began: self.tick, first_write, confirmed, ..Link::default() };
         }
         self.link.marks_may_be_void |= self.marks_may_be_void();
-        self.link.sent_before[side] = sight.node.status().counters.resync_bytes_sent_total;
+        self.link.sent_before[side] =
+            sight.node.status_without_history().counters.resync_bytes_sent_total;
         (self.nodes[side].link, self.link.left_behind[side]) = (Some(id), false);
     }
 

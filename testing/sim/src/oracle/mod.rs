@@ -101,6 +101,7 @@ struct Watched {
     /// Its generations, with their counts of writes, and whether its last turn changed them.
     history: Vec<(String, u64)>,
     history_moved: bool,
+    tip: twinvol_history::Tip,
     link: Option<LinkId>,
     /// When it last began to serve something else.
     changed_at: Tick,

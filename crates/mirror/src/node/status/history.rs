@@ -1,6 +1,6 @@
 //! The volume's latest generations.
 
-use twinvol_history::Generation;
+use twinvol_history::{Generation, Tip};
 
 use crate::api::{GenerationInfo, Status};
 use crate::node::state::Node;
@@ -9,13 +9,21 @@ use crate::node::state::Node;
 const SHOWN_GENERATIONS: usize = 32;
 
 impl Node {
-    pub(super) fn show_history(&self, status: &mut Status) {
+    /// Stands for all of the volume's writes.
+    pub fn tip(&self) -> &Tip {
+        self.parts.versions.tip()
+    }
+
+    pub fn remembered_generations(&self) -> u64 {
+        self.parts.versions.history().len() as u64
+    }
+
+    pub(super) fn with_history(&self, status: Status) -> Status {
         let versions = &self.parts.versions;
         let mut history: Vec<_> =
             versions.history().line(versions.tip()).take(SHOWN_GENERATIONS).map(describe).collect();
         history.reverse();
-        status.history = history;
-        status.remembered_generations = versions.history().generations().count() as u64;
+        Status { history, remembered_generations: self.remembered_generations(), ..status }
     }
 }
 

@@ -25,7 +25,6 @@ const SHOWN: &[fn(&Node, &mut Status)] = &[
     Node::show_hold,
     Node::show_amounts,
     Node::show_disk,
-    Node::show_history,
 ];
 
 /// In the order in which an operator reads them.
@@ -47,12 +46,17 @@ const REPORTED: &[fn(&Node, &mut Problems)] = &[
 impl Node {
     /// Of this very moment. Beside an impatient peer, that is mostly one without a lease.
     pub fn status(&self) -> Status {
+        self.with_history(self.status_without_history())
+    }
+
+    /// That is most of its cost.
+    pub fn status_without_history(&self) -> Status {
         self.status_at(self.parts.out.now)
     }
 
     /// The same, but between two short leases it is as of the first. See [`Self::may_report`].
     pub fn settled_status(&self) -> Status {
-        self.status_at(self.settled_at())
+        self.with_history(self.status_at(self.settled_at()))
     }
 
     /// Whatever rests on the lease is as of that time.
