@@ -49,6 +49,10 @@ struct SimFile {
 }
 
 impl SimFile {
+    fn pages(&self) -> usize {
+        self.visible.len() - self.holes.len()
+    }
+
     /// Makes only the latest changes durable. No earlier one can then land on the same pages.
     fn save_since(&mut self, moment: Moment) {
         let first = self.unsynced.partition_point(|(at, _)| *at <= moment);
@@ -99,16 +103,17 @@ impl SimDisk {
     }
 
     pub(crate) fn pages(&self) -> usize {
-        self.files.iter().map(|file| file.visible.len() - file.holes.len()).sum()
+        self.files.iter().map(SimFile::pages).sum()
     }
 
     pub(crate) fn room_pages(&self) -> Option<usize> {
         self.capacity_pages.map(|it| it.saturating_sub(self.pages()))
     }
 
-    /// Leaves room for only so many more pages, or for any number.
-    pub(crate) fn limit(&mut self, room_pages: Option<usize>) {
-        self.capacity_pages = room_pages.map(|room| self.pages() + room);
+    /// Leaves room for only so many more pages, or for any number, beside a log of that length.
+    pub(crate) fn limit(&mut self, room_pages: Option<usize>, log_pages: usize) {
+        let surplus = self.files[File::Log as usize].pages().saturating_sub(log_pages);
+        self.capacity_pages = room_pages.map(|room| self.pages() - surplus + room);
         self.refused_percent = 0;
     }
 

@@ -213,9 +213,13 @@ impl World {
             let used = |world: &World| {
                 world.node(side).expect("it is connected").status().used_bytes / BLOCK_BYTES as u64
             };
-            let deadline = self.now() + Duration::from_secs(2);
-            while used(self) > held && self.now() < deadline {
+            // The sweep frees one segment after another, so the time counts from its last.
+            let (mut least, mut since) = (used(self), self.now());
+            while used(self) > held && self.now() < since + Duration::from_secs(2) {
                 self.run_for(Duration::from_millis(60));
+                if used(self) < least {
+                    (least, since) = (used(self), self.now());
+                }
             }
             lesser!(used(self) <= held, "{side} has leaked {} blocks", used(self) - held);
         }

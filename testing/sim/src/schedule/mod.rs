@@ -238,9 +238,7 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
         setup.config.slice_blocks = pick(rng, &[50, 256, usual_slice]);
     }
     if setup.layout.blocks.len() >= LARGE_BLOCKS as usize {
-        let store = &mut setup.config.store;
-        (store.ring_blocks, store.dump_frame_bytes) = (64, 16 << 10);
-        (store.growth_blocks, store.warm_blocks) = (pick(rng, &[64, 1024]), 64);
+        setup.config.store.growth_blocks = pick(rng, &[64, 1024]);
     }
     setup
 }
@@ -296,7 +294,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     };
     let has_trims = seed >= TRIM_SEEDS;
     let is_cold = seed >= COLD_MAP_SEEDS && (!has_trims || seed.is_multiple_of(3));
-    setup.config.store.map_delay = is_cold.then_some(setup.disk_latency[0]);
+    if is_cold {
+        setup.config.store.paging.cached_pages = 0;
+    }
     // One in five carries nothing, and one runs out a few commits after each start.
     match seed % 5 {
         3 => setup.config.carried_bytes_per_day = 0,

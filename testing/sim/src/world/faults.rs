@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinvol_mirror::{Entropy, Event, Export, Identity, Node, Offline, Opened, State};
-use twinvol_store::disk::Op;
+use twinvol_store::disk::{File, Op};
 use twinvol_store::{BLOCK_BYTES, checksum};
 
 use super::{Due, World};
@@ -381,13 +381,19 @@ impl World {
     pub fn fail_reads(&mut self, side: Side, fails: bool) {
         self.trace(format_args!("{side}'s disk fails reads: {fails}"));
         self.machines[side].fails_reads = fails;
-        self.machines[side].spares_map = false;
+        self.machines[side].spared = &[];
     }
 
     /// The same, but the node still knows which blocks it cannot read.
     pub fn fail_reads_of_data(&mut self, side: Side, fails: bool) {
         self.fail_reads(side, fails);
-        self.machines[side].spares_map = true;
+        self.machines[side].spared = &[File::Map];
+    }
+
+    /// The same, but the sweep goes on too.
+    pub fn fail_reads_of_slots(&mut self, side: Side, fails: bool) {
+        self.fail_reads(side, fails);
+        self.machines[side].spared = &[File::Map, File::Log];
     }
 
     /// How many have ended in EIO by a fault of the whole disk.
@@ -399,10 +405,13 @@ impl World {
         self.machines[side].dead
     }
 
-    /// Lets the files grow by only so many more blocks, or freely.
+    /// Lets the files grow by only so many more blocks, or freely. What the log has taken for a burst
+    /// counts among those, since it gives that back.
     pub fn limit_disk(&mut self, side: Side, room_blocks: Option<usize>) {
         self.trace(format_args!("{side}'s disk has room for {room_blocks:?}"));
-        self.machines[side].disk.limit(room_blocks);
+        let least =
+            usize::try_from(self.setup.config.store.paging.min_log_blocks).expect("it is short");
+        self.machines[side].disk.limit(room_blocks, least);
     }
 
     /// Refuses this share of all writes and syncs for lack of room, until the limit next changes.
@@ -496,7 +505,7 @@ impl World {
         let lacked = Vec::from_iter(
             self.machines[side].unwritten.iter().cloned().chain(disk.failed_pages()),
         );
-        disk.limit(None);
+        disk.limit(None, 0);
         disk.forget_dropped();
         let unwritten =
             self.pages_in_flight(side).into_iter().chain(self.machines[side].dropped.clone());

@@ -21,7 +21,7 @@ use twinvol_mirror::{
     Problem, Refusal, Reply, RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
-use twinvol_store::disk::{DiskError, Op, OpId};
+use twinvol_store::disk::{DiskError, File, Op, OpId};
 
 pub use clients::CLIENTS;
 pub use faults::Backup;
@@ -73,14 +73,32 @@ pub struct Setup {
     pub trace_io: bool,
 }
 
+/// The map takes a few pages whatever the volume's size, so that it is as small beside the data as a
+/// real one.
+fn tuning_for(layout: &Layout) -> Tuning {
+    let (mut tuning, scale) = (Tuning::tiny(), layout.blocks.len().div_ceil(32).min(40));
+    tuning.dump_frame_bytes *= scale;
+    tuning.paging.page_bytes *= scale;
+    tuning.paging.bucket_changes *= scale;
+    tuning.paging.visit_moves *= scale;
+    tuning.paging.homecomings *= scale;
+    tuning
+}
+
 impl Setup {
+    /// Its log takes so many blocks before a write has to wait for the sweep or a checkpoint.
+    pub fn lengthen_log(&mut self, blocks: u64) {
+        let paging = &mut self.config.store.paging;
+        (paging.min_log_blocks, paging.unjournaled_blocks) = (blocks, blocks / 4);
+    }
+
     /// Its nodes wait for each other, so that a test can keep a write in flight for as long as it needs.
     /// With [`TWIN`] in the environment, they have the patience that a daemon has.
     pub fn new(seed: u64, layout: Layout) -> Setup {
         let is_twin = std::env::var_os(TWIN).is_some();
         let config = Config {
             patience: if is_twin { Config::default().patience } else { Duration::ZERO },
-            store: Tuning::tiny(),
+            store: tuning_for(&layout),
             resync_batch_blocks: 2,
             scrub_bytes_per_second: 0,
             audited: true,
@@ -155,8 +173,8 @@ struct Machine {
     /// It fails every operation.
     dead: bool,
     fails_reads: bool,
-    /// Those of the map succeed all the same.
-    spares_map: bool,
+    /// Those of these files succeed all the same.
+    spared: &'static [File],
     failed_operations: u64,
     /// It has been made so slow that it may pass for hung.
     slow: bool,
@@ -700,13 +718,17 @@ impl World {
         let is_write = matches!(op, Op::Write { .. } | Op::WriteDurably { .. });
         let is_sync = matches!(op, Op::Sync { .. } | Op::WriteDurably { .. });
         let is_blind = machine.fails_reads
-            && matches!(op, Op::Read { file, .. } if file != twinvol_store::disk::File::Map || !machine.spares_map);
+            && matches!(op, Op::Read { file, .. } if !machine.spared.contains(&file));
         let fails = machine.dead || is_blind || machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
         let outcome = if fails {
             machine.failed_operations += 1;
             if is_blind {
                 self.coverage.count("fault", "PassingReadError");
+            }
+            // The store asks again until it gets the page, so what needs that waits as for a hung disk.
+            if is_blind && matches!(op, Op::Read { file: File::Map, .. }) {
+                self.oracle.disk_hung(side);
             }
             self.oracle.disk_erred(side, &machine.disk.pages_under(&op));
             machine.disk.abandon(op, issued, &mut self.rng);

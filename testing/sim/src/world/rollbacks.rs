@@ -34,7 +34,7 @@ impl World {
             if !self.oracle.memo_must_name(tried, side, write) {
                 continue;
             }
-            disk.limit(None);
+            disk.limit(None, 0);
             disk.forget_dropped();
             let (config, memo) =
                 (machine.config(tried, &self.setup), machine.memo.disk.durable().memo());

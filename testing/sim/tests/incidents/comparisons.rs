@@ -4,6 +4,7 @@
 use twinvol_mirror::{Command, Export, Notice, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
+use twinvol_store::Paging;
 
 use crate::{
     accept_restored, copies, filled_with, heal_until_both_versions_are_whole, image, millis,
@@ -14,10 +15,14 @@ const BLOCKS: u32 = 96;
 /// Four to each chunk of a set.
 const STRIDE: u32 = 1 << 18;
 
+fn cold() -> Paging {
+    Paging { cached_pages: 0, ..Paging::tiny() }
+}
+
 fn cold_pair(seed: u64) -> Pair {
     let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * STRIDE));
     let mut setup = Setup::new(seed, Layout { volume_blocks: BLOCKS * STRIDE, blocks });
-    (setup.config.slice_blocks, setup.config.store.map_delay) = (4, Some(millis(5)));
+    (setup.config.slice_blocks, setup.config.store.paging) = (4, cold());
     // With a frame for each chunk, a dump would not fit on a full disk.
     setup.config.store.dump_frame_bytes = 4096;
     filled_with(setup)
@@ -92,7 +97,7 @@ fn sales_go_on_while_a_side_that_loses_to_a_backup_is_compared_and_are_all_in_it
 fn a_full_disk_gets_room_from_an_export_and_a_copy_although_the_map_answers_later() {
     let mut setup = Setup::new(1, Layout::dense(64));
     setup.disk_latency = [millis(10); 2];
-    setup.config.store.map_delay = Some(millis(1));
+    setup.config.store.paging = cold();
     let mut pair = filled_with(setup);
     pair.split_writing(A, &[1], &[1]);
     heal_until_both_versions_are_whole(&mut pair);

@@ -15,7 +15,7 @@ use crate::{
 /// A pair whose files need neither growth nor a checkpoint, so that every sync is a commit's.
 fn roomy_pair() -> Pair {
     let mut setup = Setup::new(1, Layout::dense(32));
-    setup.config.store = Tuning { ring_blocks: 2048, ..setup.config.store };
+    setup.config.store = Tuning::default();
     let mut pair = Pair::level_with(setup);
     (0..32).for_each(|block| _ = pair.write(A, block));
     let trim = pair.start_zero(A, 0..96);

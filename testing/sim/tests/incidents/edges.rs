@@ -13,9 +13,7 @@ use crate::{
 fn disk_drops_out_in_a_fetch(seed: u64, diverged: bool) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(2000));
     setup.config.resync_batch_blocks = 64;
-    let store = &mut setup.config.store;
-    (store.ring_blocks, store.dump_frame_bytes) = (64, 16 << 10);
-    (store.growth_blocks, store.warm_blocks) = (1024, 64);
+    setup.config.store.growth_blocks = 1024;
     let mut pair = Pair::level_with(setup);
     pair.separate();
     let sales = pair.start_write(B, 0..1900 * 3);
@@ -214,8 +212,7 @@ fn a_slow_sync_does_not_make_a_cut_last_longer() {
 
 #[test]
 fn short_trims_in_a_cut_need_no_room() {
-    let mut setup = Setup { reserve_blocks: Some(0), ..Setup::new(1, Layout::dense(1000)) };
-    (setup.config.store.ring_blocks, setup.config.store.dump_frame_bytes) = (64, 16 << 10);
+    let setup = Setup { reserve_blocks: Some(0), ..Setup::new(1, Layout::dense(1000)) };
     let mut pair = Pair::level_with(setup);
     let sales = pair.start_write(A, 0..300 * 3);
     pair.wait_for(sales).unwrap();

@@ -13,7 +13,8 @@ use crate::{
 
 fn roomy(seed: u64, blocks: u32) -> Setup {
     let mut setup = Setup { reserve_blocks: Some(0), ..Setup::new(seed, Layout::dense(blocks)) };
-    (setup.config.store.ring_blocks, setup.config.store.dump_frame_bytes) = (256, 64 << 10);
+    setup.lengthen_log(256);
+    setup.config.store.dump_frame_bytes = 64 << 10;
     setup
 }
 
@@ -227,8 +228,8 @@ fn a_new_disk_takes_a_copy_with_very_many_marks_where_it_does_not_differ() {
 fn resync_seconds(slow: impl Fn(&mut Pair)) -> f64 {
     let mut setup = roomy(4, 4100);
     setup.config.resync_batch_blocks = 64;
-    let store = &mut setup.config.store;
-    (store.ring_blocks, store.growth_blocks, store.warm_blocks) = (2048, 4096, 64);
+    setup.lengthen_log(2048);
+    setup.config.store.growth_blocks = 4096;
     let mut pair = Pair::level_with(setup);
     let sell = |pair: &mut Pair| {
         let write = pair.start_zero(A, 4099 * 3..4100 * 3);
