@@ -370,7 +370,7 @@ fn a_disk_that_fills_once_both_versions_are_whole_costs_no_sale() {
 
 #[test]
 fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
-    let mut pair = filled_pair(11);
+    let mut pair = crate::tight_pair(11);
     pair.split_writing(A, &[1], &[2]);
     let sale = pair.read(B, 2);
     pair.heal_until(State::Diverged);
@@ -386,7 +386,7 @@ fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
 
 #[test]
 fn the_node_that_has_kept_those_surroundings_gets_no_leave_to_give_up_its_disk() {
-    let mut pair = filled_pair(11);
+    let mut pair = crate::tight_pair(11);
     pair.split_writing(A, &[1], &[2]);
     pair.heal_until(State::Diverged);
     let copy = pair.resolve(A, false).unwrap().unwrap();
@@ -420,10 +420,10 @@ fn a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy() {
     // The next thing that B's disk reads is the sale.
     pair.fail_reads_of_data(B, true);
     pair.limit_resync(None);
-    pair.until(|world| world.failed_operations(B) == 1);
+    crate::until_notice(&mut pair, B, |it| matches!(it, Notice::Damaged { block: 2, .. }));
     pair.fail_reads_of_data(B, false);
     heal_until_both_versions_are_whole(&mut pair);
-    assert!(noticed(&mut pair, |notice| matches!(notice, Notice::Damaged { block: 2, .. })));
+
     let copy = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_until(State::Connected);
 
@@ -457,13 +457,14 @@ fn a_backup_of_lone_writes_that_the_pair_then_lost_is_not_overwritten() {
 
 #[test]
 fn a_failed_write_or_sync_is_never_retried() {
-    // A commit is its data, its frame and a sync. The disk fails one of them, and then works again.
-    for operations in 0..3 {
+    // The disk fails one operation, of a commit, a checkpoint or a growth, and then works again.
+    for operations in 0..12 {
         let mut pair = filled_pair(13);
         pair.separate();
         pair.run_for(millis(1000));
         pair.fail_disk(A, Some(operations));
-        assert_eq!(pair.try_write(A, 1), Err(RequestError::DiskFailed));
+        let failure = (0..=operations).find_map(|_| pair.try_write(A, 1).err());
+        assert_eq!(failure, Some(RequestError::DiskFailed));
         let syncs = pair.status(A).counters.disk_syncs_total;
         pair.run_for(millis(30_000));
         assert_eq!(pair.try_write(A, 2), Err(RequestError::DiskFailed));
@@ -477,7 +478,7 @@ fn what_is_acknowledged_between_refused_writes_and_syncs_survives_power_loss() {
     for seed in 0..40 {
         let mut pair = filled_pair(seed);
         pair.separate();
-        pair.refuse_on_disk(A, 10);
+        pair.refuse_on_disk(A, 25);
         let mut sales = Vec::new();
         for block in 0..32 {
             sales.extend(pair.try_write(A, block).map(|sale| (block, sale)));

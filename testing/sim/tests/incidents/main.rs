@@ -77,6 +77,17 @@ fn filled_pair(seed: u64) -> Pair {
     filled_with(Setup::new(seed, Layout::dense(32)))
 }
 
+/// The same, with so few slots to spare that a full disk cannot hold those blocks twice.
+fn tight_pair(seed: u64) -> Pair {
+    filled_with(tight(seed))
+}
+
+fn tight(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.store.growth_blocks = 4;
+    setup
+}
+
 fn filled_with(setup: Setup) -> Pair {
     let mut pair = Pair::level_with(setup);
     pair.layout().blocks.clone().into_iter().for_each(|block| _ = pair.write(Side::A, block));

@@ -51,11 +51,16 @@ fn a_trimmed_block_is_zeros_on_both_nodes_and_takes_no_space() {
 #[test]
 fn overwriting_for_ever_does_not_grow_the_files() {
     let mut pair = filled_pair(3);
-    let mut overwrite = |times| {
-        (0..32).cycle().take(times).for_each(|block| _ = pair.write(B, block));
-        Side::BOTH.map(|side| pair.disk_blocks(side))
+    // The log follows the load, so the files breathe.
+    let mut most_while_overwriting = |times| {
+        let sizes = (0..32).cycle().take(times).flat_map(|block| {
+            pair.write(B, block);
+            Side::BOTH.map(|side| pair.disk_blocks(side))
+        });
+        sizes.max().unwrap()
     };
-    assert_eq!(overwrite(500), overwrite(5000));
+    let (early, late) = (most_while_overwriting(500), most_while_overwriting(5000));
+    assert!(late <= early + 32, "{early} blocks have become {late}");
 }
 
 #[test]

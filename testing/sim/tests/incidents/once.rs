@@ -75,11 +75,14 @@ fn a_write_that_a_cut_interrupts_takes_effect_once() {
     pair.block_towards(B, true);
     let interrupted = pair.begin_write(B, 1);
     pair.run_for(millis(50));
+    pair.pause(B, true);
     pair.reset_link();
     pair.until(|world| world.state(A) == Some(State::Separated));
     let first = pair.read(A, 1);
     let newer = pair.write(A, 1);
+
     pair.heal_link();
+    pair.pause(B, false);
     assert_eq!(pair.wait_for(interrupted).unwrap(), [first]);
     pair.heal_until(State::Connected);
     assert_eq!(pair.read(A, 1), newer, "it took effect twice");

@@ -13,9 +13,7 @@ use crate::{
 fn large_pair(seed: u64) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(2000));
     setup.config.resync_batch_blocks = 64;
-    let store = &mut setup.config.store;
-    (store.ring_blocks, store.dump_frame_bytes) = (64, 16 << 10);
-    (store.growth_blocks, store.warm_blocks) = (1024, 64);
+    setup.config.store.growth_blocks = 1024;
     Pair::level_with(setup)
 }
 
@@ -299,7 +297,7 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
     pair.run_for(millis(1500));
     pair.limit_disk(B, Some(0));
     // A failed read shows the moment at which A has been asked.
-    pair.fail_reads_of_data(A, true);
+    pair.fail_reads_of_slots(A, true);
     let mut block = 101;
     let write = loop {
         let write = pair.begin_write(B, block);
@@ -313,7 +311,7 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
     let began = pair.now();
     assert_eq!(pair.wait_for(write).err(), Some(RequestError::NoSpace));
     assert!(pair.now() < began + millis(2500));
-    pair.fail_reads_of_data(A, false);
+    pair.fail_reads_of_slots(A, false);
     pair.hang_disk(A, false);
     crate::until_notice(&mut pair, B, |it| matches!(it, Notice::ReplicaGivenUp { .. }));
     pair.write(B, block);
@@ -321,7 +319,9 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
 
 /// The link is cut, B's disk is full, and A needs several flaps to read what B's replica has.
 fn beside_a_replica_that_is_slow_to_read() -> Pair {
-    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(5000)));
+    let mut setup = Setup::new(1, Layout::dense(5000));
+    setup.config.store.paging.cached_pages = 1024;
+    let mut pair = Pair::level_with(setup);
     pair.separate();
     for first in (0..3000).step_by(100) {
         let cells = pair.layout().cells() / 5000;

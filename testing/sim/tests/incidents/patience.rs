@@ -187,9 +187,8 @@ fn a_node_without_a_disk_prefers_a_slow_peer_to_errors_but_does_not_wait_for_eve
 pub(crate) fn roomy_on_a_link_of_100_mbit() -> Setup {
     let mut setup = Setup::new(1, Layout::dense(800));
     setup.link_time_per_block = Duration::from_micros(330);
-    let store = &mut setup.config.store;
-    (store.ring_blocks, store.dump_frame_bytes) = (512, 64 << 10);
-    (store.growth_blocks, store.warm_blocks) = (1024, 64);
+    setup.lengthen_log(512);
+    setup.config.store.growth_blocks = 1024;
     setup
 }
 
@@ -448,6 +447,7 @@ fn two_disks_that_are_both_slow_do_not_split_the_pair() {
     for (side, depth) in [(A, 1), (B, 1), (A, 32), (B, 32)] {
         let mut setup = exclusive(6);
         setup.disk_latency = [millis(20), millis(60)];
+        setup.lengthen_log(512);
         let mut pair = Pair::level_with(setup);
         sell(&mut pair, side, depth, millis(40_000));
         assert_eq!(pair.status(side).counters.separations_total, 0, "{side}, {depth} at once");
@@ -492,7 +492,7 @@ fn a_shorter_stall_costs_no_error() {
 #[test]
 fn a_link_that_is_both_distant_and_modest_is_not_narrow() {
     for (latency, per_block, disk, depth) in
-        [(30, 3, 12, 8), (20, 7, 12, 8), (7, 7, 2, 2), (3, 8, 1, 1)]
+        [(30, 3, 24, 8), (20, 7, 24, 8), (7, 7, 2, 2), (3, 8, 1, 1)]
     {
         for side in Side::BOTH {
             let is_left = |seed| leaves_modest_link(seed, side, (latency, per_block, disk, depth));
@@ -510,6 +510,7 @@ fn leaves_modest_link(
 ) -> bool {
     let mut setup = Setup::new(seed, Layout::dense(32));
     setup.disk_latency = [millis(disk); 2];
+    setup.lengthen_log(512);
     // A follower's write makes two round trips.
     setup.link_latency = millis(latency) / if side == A { 1 } else { 2 };
     setup.link_time_per_block = millis(per_block);

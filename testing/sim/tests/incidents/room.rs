@@ -5,8 +5,8 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
-    blocks_copied, copies, diverged_pair, has_problem, heal_until_both_versions_are_whole, image,
-    is_kept, millis, noticed, only_copy, promote, volume,
+    blocks_copied, copies, has_problem, heal_until_both_versions_are_whole, image, is_kept, millis,
+    noticed, only_copy, promote, volume,
 };
 
 /// A and B are apart, and `side`'s peer has written blocks 0 to 99.
@@ -171,7 +171,9 @@ fn a_full_disk_keeps_a_sale_that_only_a_copy_has() {
 
 /// A has won, and both nodes have the copy of B's version.
 fn with_a_copy(seed: u64) -> (Pair, CopyId, Vec<WriteId>) {
-    let mut pair = diverged_pair(seed);
+    let mut pair = crate::tight_pair(seed);
+    pair.split_writing(A, &[1, 2], &[2, 3]);
+    heal_until_both_versions_are_whole(&mut pair);
     let losers = volume(&mut pair, B);
     let copy = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_until(State::Connected);
@@ -224,7 +226,7 @@ fn the_room_that_a_copy_gives_up_serves_sales_without_a_pause() {
 
 /// B's disk is full, and its copy has given up its surroundings.
 fn with_a_shrunk_copy(seed: u64) -> (Pair, CopyId, Vec<WriteId>) {
-    let setup = Setup { reserve_blocks: Some(4), ..Setup::new(seed, Layout::dense(32)) };
+    let setup = Setup { reserve_blocks: Some(4), ..crate::tight(seed) };
     let mut pair = Pair::level_with(setup);
     (0..32).for_each(|block| _ = pair.write(A, block));
     pair.split_writing(A, &[1], &[2]);
@@ -328,7 +330,7 @@ fn so_it_is_for_a_block_of_a_copy_that_rots_in_a_cut() {
 
 /// Since each copy was made, A has overwritten 100 blocks. B has a new disk, with so much room.
 fn with_a_new_disk_beside(copies: u32, room: Option<usize>) -> (Pair, Vec<CopyId>) {
-    let setup = Setup { reserve_blocks: Some(4), ..Setup::new(17, Layout::dense(128)) };
+    let setup = Setup { reserve_blocks: Some(4), ..Setup::new(17, Layout::dense(200)) };
     let mut pair = Pair::level_with(setup);
     (0..100).for_each(|block| _ = pair.write(A, block));
     let make = |_| {
@@ -371,7 +373,10 @@ fn nor_is_it_if_it_had_filled_up_meanwhile() {
     let (mut pair, copies) = with_a_new_disk_beside(1, Some(170));
     pair.run_for(millis(5000));
     pair.limit_disk(B, Some(0));
-    (100..128).chain(0..16).for_each(|block| _ = pair.write(A, block));
+    assert!((100..200).any(|block| {
+        pair.write(A, block);
+        pair.status(A).changed_blocks > 0
+    }));
     pair.run_for(millis(3000));
     assert!(has_problem(&pair, A, Problem::PeerDiskFull));
     pair.limit_disk(B, Some(60));

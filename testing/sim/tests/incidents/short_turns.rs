@@ -130,7 +130,10 @@ fn the_marks_of_a_long_trim_reach_a_replica_without_a_lookup_for_each_block() {
     let cells = pair.layout().block(2).start..pair.layout().cells();
     let trim = pair.start_zero(B, cells);
     pair.wait_for(trim).unwrap();
-    assert_short_turns(&mut pair, heal_until_both_versions_are_whole);
+    assert_short_turns(&mut pair, |pair| {
+        heal_until_both_versions_are_whole(pair);
+        assert_ne!(pair.read(B, 1), 0);
+    });
 }
 
 #[test]
