@@ -17,8 +17,6 @@ pub(super) mod convert;
 pub(super) mod forge;
 mod tail;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use super::contents::Contents;
@@ -53,8 +51,9 @@ pub struct Recovered {
     lacks_superblock: bool,
     end: Position,
     mends: Vec<Mend>,
-    /// The blocks of the commits that were put back.
-    unwritten: BTreeMap<Address, Bytes>,
+    /// The blocks of the commits that were put back, in the order in which they must reach the disk: a head
+    /// vouches for the commits before it, and if the memo knows it to be durable, for its own data too.
+    unwritten: Vec<(Address, Bytes)>,
 }
 
 pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
@@ -83,7 +82,7 @@ pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Reco
         good_copy,
         lacks_superblock,
         mends,
-        unwritten: BTreeMap::new(),
+        unwritten: Vec::new(),
     };
     recovered.replay_tail(disk, durable)?;
     Ok(recovered)
@@ -151,7 +150,7 @@ impl Recovered {
             self.take(commit, end)?;
             let addresses =
                 (start..end.block).map_while(|it| self.contents.recent.zones.address(it));
-            self.unwritten.extend(addresses.zip(blocks));
+            self.unwritten.extend(Vec::from_iter(addresses.zip(blocks)).into_iter().rev());
             self.put_back += 1;
         }
         Ok(())
@@ -159,13 +158,13 @@ impl Recovered {
 
     /// The part of [`Self::start`] that writes those commits.
     pub fn write_back(&mut self, disk: &mut dyn Disk) -> Result<(), OpenError> {
+        // A restore may have left the earlier commits in the cache.
+        if !self.unwritten.is_empty() {
+            run_all(disk, File::PAGED.map(|file| Op::Sync { file }))?;
+        }
         for (address, block) in std::mem::take(&mut self.unwritten) {
             self.mends.retain(|it| (it.file, it.offset) != (address.file, address.offset()));
-            disk.run(Op::Write {
-                file: address.file,
-                offset: address.offset(),
-                parts: vec![block],
-            })?;
+            disk.run(write_durably(address, vec![block]))?;
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! What a start makes of the superblocks, the checkpoint and the last commit.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::disk::Chaos;
@@ -8,7 +10,7 @@ use crate::disk::{Disk, File, Op};
 use crate::entry::{Address, Source};
 use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
 use crate::opening::read_superblock;
-use crate::{OpenError, Set, Tuning, VersionId, offset_of, recover};
+use crate::{Mark, OpenError, Set, Tuning, VersionId, offset_of, recover};
 
 const VOLUME: VersionId = VersionId(0);
 
@@ -88,5 +90,33 @@ fn a_last_commit_that_is_known_to_be_durable_loses_only_its_damaged_block() {
         assert_eq!([3, 4, 5].map(|it| value_in(store.contents(), &mut disk, VOLUME, it)), expected);
         assert_eq!(store.contents().set(Set::Changed(VOLUME)).contains(4), expected == kept);
         assert_eq!(store.flaws().data.len(), usize::from(expected == kept));
+    }
+}
+
+#[test]
+fn carried_commits_are_put_back_through_a_power_loss_at_every_step() {
+    let mut rig = Rig::new(64, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    let (earlier, mut carried) = (rig.disk.clone(), Vec::new());
+    for block in 0..3 {
+        rig.store.write(VOLUME, block, data(block + 1), Mark::Alone);
+        rig.poll();
+        carried.push(rig.store.hand_out(usize::MAX).unwrap().1);
+        rig.commit();
+    }
+    let durable = rig.store.durable_commit();
+    let start = |disk: &mut Chaos| {
+        let mut found = crate::recover_through(disk, Some(durable))?;
+        found.put_back(&carried)?;
+        found.start(disk, Tuning::default())
+    };
+    for steps in (0..16).cycle().take(64) {
+        let mut disk = Chaos { life: Some(steps), ..earlier.clone() };
+        let _ = start(&mut disk);
+        disk.life = None;
+        disk.lose_power(&mut rig.rng);
+        let store = start(&mut disk).unwrap_or_else(|error| panic!("after {steps} steps: {error}"));
+        let values = [0, 1, 2].map(|it| value_in(store.contents(), &mut disk, VOLUME, it));
+        assert_eq!(values, [1, 2, 3].map(Some), "after {steps} steps");
     }
 }
