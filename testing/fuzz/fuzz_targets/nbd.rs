@@ -49,7 +49,9 @@ fn answer(connection: &mut Connection, Request { reply_to, command }: Request) {
             assert!(is_writable);
             connection.reply_done(reply_to);
         }
-        Command::Trim { offset, length } | Command::WriteZeroes { offset, length } | Command::Allocate { offset, length } => {
+        Command::Trim { offset, length }
+        | Command::WriteZeroes { offset, length }
+        | Command::Allocate { offset, length } => {
             check(offset, length);
             assert!(is_writable);
             connection.reply_done(reply_to);

@@ -20,7 +20,19 @@ pub struct MemoryDisk {
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 impl MemoryDisk {
-    pub fn cut(&mut self, file: File, length: u64) {
+    /// A fixture of the store has each file's blocks, without their trailing zeros.
+    pub fn unpack(mut fixture: &[u8]) -> MemoryDisk {
+        let mut disk = MemoryDisk::default();
+        for file in File::ALL {
+            let mut blocks: Vec<Vec<u8>>;
+            (blocks, fixture) = postcard::take_from_bytes(fixture).unwrap_or_default();
+            blocks.iter_mut().for_each(|block| block.resize(BLOCK_BYTES, 0));
+            disk.run(Op::Write { file, offset: 0, parts: vec![blocks.concat().into()] }).unwrap();
+        }
+        disk
+    }
+
+    pub(crate) fn cut(&mut self, file: File, length: u64) {
         self.blocks.retain(|&(other, offset), _| other != file || offset < length);
         self.lengths[file as usize] = length;
     }
@@ -71,7 +83,12 @@ impl Disk for MemoryDisk {
                 self.extend(file, offset);
             }
             Op::Reserve { file, offset, bytes } => self.extend(file, offset + bytes),
-            Op::Sync { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
+            Op::Punch { file, offset, bytes } => {
+                self.blocks
+                    .extract_if((file, offset)..(file, offset + bytes), |_, _| true)
+                    .for_each(drop);
+            }
+            Op::Sync { .. } | Op::Refill { .. } => {}
         }
         Ok(Bytes::new())
     }

@@ -1,15 +1,17 @@
-//! What the `peer` and `disk` targets share: two real nodes in memory, and ways to spoil bytes.
+//! What the `peer`, `disk` and `store` targets share: two real nodes in memory, and ways to spoil bytes.
 //!
 //! There is no oracle for the data here, since a forged message or frame may say anything. That is
 //! the simulator's job. This asks only that a node neither panics, spins nor runs out of memory.
 
 mod action;
+mod damage;
 mod disk;
 mod edit;
 mod pair;
 mod scene;
 
 pub use action::Action;
+pub use damage::Damage;
 pub use disk::MemoryDisk;
 pub use edit::Edit;
 pub use pair::{Pair, Trap};
