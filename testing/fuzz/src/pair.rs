@@ -63,7 +63,9 @@ fn entropy(seed: u64) -> Entropy {
 
 fn config() -> Config {
     let peer_search = Duration::from_millis(100);
-    Config { peer_search, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::default() }
+    // Messages wait in the link while time passes.
+    let patience = Duration::ZERO;
+    Config { peer_search, patience, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::default() }
 }
 
 pub(crate) fn new_disk(side: usize, seed: u64) -> MemoryDisk {
