@@ -14,6 +14,7 @@ mod bad_input;
 mod behind;
 mod clients;
 mod cold_backups;
+mod conversion;
 mod copied_files;
 mod damage;
 mod demo;

@@ -1,23 +1,26 @@
 //! Node directories that earlier commits have written open whole. `old_formats/make` has their story: `b`
-//! lost a divergence, and was then stopped. `a` made one more write, and was killed.
+//! lost a divergence, and was then stopped. `a` made one more write, and was killed. A name with an ending
+//! has another.
 
 use std::fs;
+use std::io::Read;
 
 use serde_json::{Value, json};
 use twinvol_host::directory::memo::MemoFile;
 use twinvol_host::disk::Files;
 use twinvol_mirror::Offline;
 use twinvol_rig::{Node, Pair, Side, wait_until};
+use twinvol_store::disk::File;
 
 use crate::audit::{assert_one, settled};
 use crate::support::*;
 
 /// The byte that fills each of the first blocks.
-const VOLUME: [u8; 9] = [1, 2, 2, 1, 1, 1, 4, 1, 0];
+pub(crate) const VOLUME: [u8; 9] = [1, 2, 2, 1, 1, 1, 4, 1, 0];
 const COPY: [u8; 9] = [1, 1, 3, 3, 3, 1, 1, 1, 0];
 
 /// Only their keys and addresses are new.
-fn unpack(commit: &str) -> Pair {
+pub(crate) fn unpack(commit: &str) -> Pair {
     let pair = depot().init();
     pair.nodes().into_iter().for_each(|node| fs::remove_dir_all(data_dir(node)).unwrap());
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/incidents/old_formats");
@@ -59,11 +62,36 @@ fn assert_has_both_versions(node: &Node) {
     assert_eq!(Vec::from_iter(changed), [[2 * BLOCK, 3 * BLOCK]]);
 }
 
-fn opens_whole(commit: &str) {
-    let pair = unpack(commit);
-    assert_memos_are_read(&pair);
+/// The byte that fills each of the first blocks of a stopped node's image. Its store must not change.
+pub(crate) fn exported(node: &Node) -> Vec<u8> {
+    exported_with(node, &[])
+}
 
-    // Unpacked files are a restored backup, whatever their format.
+fn exported_with(node: &Node, options: &[&str]) -> Vec<u8> {
+    let image = node.settings.dir.with_extension("img");
+    let before = store_bytes(node);
+    node.run("export", &[&[text(&image), "--salvage", "--overwrite"], options].concat()).ok();
+    assert!(store_bytes(node) == before);
+    let mut start = vec![0; VOLUME.len() * 4096];
+    fs::File::open(image).unwrap().read_exact(&mut start).unwrap();
+    fillings(&start)
+}
+
+fn served(node: &Node) -> Vec<u8> {
+    fillings(&node.reader().read(0, 9 * 4096).unwrap())
+}
+
+fn fillings(blocks: &[u8]) -> Vec<u8> {
+    blocks.chunks(4096).inspect(|it| assert!(**it == [it[0]; 4096])).map(|it| it[0]).collect()
+}
+
+/// The files that an older store has.
+pub(crate) fn store_bytes(node: &Node) -> [Vec<u8>; 3] {
+    File::RESIDENT.map(|it| fs::read(data_dir(node).join(it.name())).unwrap())
+}
+
+/// Unpacked files are a restored backup, whatever their format.
+fn start_and_accept(pair: &Pair) {
     pair.start();
     wait_for_problem(&pair.a, "mirroring is refused");
     wait_until("both nodes show the same losses", || {
@@ -71,6 +99,14 @@ fn opens_whole(commit: &str) {
         a == 2 && b == 2
     });
     pair.a.run("accept", &["--yes"]).ok();
+}
+
+fn opens_whole(commit: &str) {
+    let pair = unpack(commit);
+    assert_memos_are_read(&pair);
+    assert_eq!(exported(&pair.a), VOLUME);
+    start_and_accept(&pair);
+    assert_eq!(pair.a.log().contains("put back 1 commit"), commit.ends_with("gone-back"));
     pair.wait_for("connected");
     pair.nodes().into_iter().for_each(assert_has_both_versions);
 
@@ -103,4 +139,45 @@ fn directories_with_store_6_and_memo_4_open_whole() {
 #[test]
 fn directories_with_store_6_and_memo_5_open_whole() {
     opens_whole("74529b7");
+}
+
+#[test]
+fn directories_with_store_6_and_memo_6_open_whole() {
+    opens_whole("e75a101d");
+}
+
+#[test]
+fn a_write_that_only_memo_6_has_is_put_back_as_store_6_is_converted() {
+    opens_whole("e75a101d-gone-back");
+}
+
+fn stays_diverged(commit: &str) {
+    const OF_B: [u8; 9] = [1, 2, 2, 1, 1, 1, 1, 5, 0];
+    let pair = unpack(&format!("{commit}-diverged"));
+    // So that nothing comes from the peer.
+    pair.a.start();
+    let copies = pair.a.copies();
+    assert_eq!(pair.a.count("changed_blocks"), 1);
+    pair.a.stop();
+    assert_eq!(exported(&pair.a), VOLUME);
+    let copies = copies.iter().map(|it| exported_with(&pair.a, &["--copy", copy_id(it)]));
+    assert_eq!(Vec::from_iter(copies), [COPY, OF_B]);
+
+    start_and_accept(&pair);
+    pair.wait_for("diverged");
+    assert_eq!(pair.nodes().map(served), [VOLUME, OF_B]);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    assert_eq!(pair.nodes().map(served), [VOLUME; 2]);
+    pair.a.run("verify", &[]).ok();
+}
+
+#[test]
+fn diverged_directories_with_stores_4_and_5_keep_their_copy_replica_and_marks() {
+    ["1a0547d", "72656f3"].into_iter().for_each(stays_diverged);
+}
+
+#[test]
+fn diverged_directories_with_store_6_keep_their_copy_replica_and_marks() {
+    ["74529b7", "e75a101d"].into_iter().for_each(stays_diverged);
 }

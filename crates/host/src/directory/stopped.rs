@@ -44,7 +44,7 @@ impl Directory {
         file.take(4096).read_to_string(&mut note).ok()?;
         let (home, then) = note.split_once('\n')?;
         let now = self.describe_births()? + &self.describe_contents()?;
-        home.parse().ok().filter(|_| then == now)
+        home.parse().ok().filter(|_| then == now || is_true_of_older_store(then, &now))
     }
 
     /// Comes before a start's first write. Either removal is enough, since sales need only one disk.
@@ -72,8 +72,23 @@ impl Directory {
             let it = path.metadata().ok()?;
             Some(format!("{} {} {}.{:09}\n", birth(&it)?, it.len(), it.mtime(), it.mtime_nsec()))
         };
-        self.store_files().into_iter().chain([self.memo()]).map(line).collect()
+        // An older store lacks some.
+        self.store_files()
+            .into_iter()
+            .filter(|it| it.exists())
+            .chain([self.memo()])
+            .map(line)
+            .collect()
     }
+}
+
+/// A store of format 6 had three files. A conversion writes to all but `blocks` long before it ends, and
+/// none of those could be restored without that one.
+fn is_true_of_older_store(then: &str, now: &str) -> bool {
+    let [first, second, blocks, _, _, memo] = Vec::from_iter(then.lines())[..] else {
+        return false;
+    };
+    now.lines().take(3).chain(now.lines().last()).eq([first, second, blocks, memo])
 }
 
 fn remove(path: &Path) -> Result<()> {

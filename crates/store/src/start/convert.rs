@@ -28,8 +28,7 @@ pub fn convert(
 ) -> Result<Recovered, OpenError> {
     let (slots, unused) = found.check(disk)?;
     let (current, idle) = (found.superblock.checkpoint.file(), next_checkpoint(&found).file());
-    let [idle_bytes, current_bytes, slot_bytes] =
-        [disk.length(idle)?, disk.length(current)?, disk.length(File::Blocks)?];
+    let [idle_bytes, slot_bytes] = [disk.length(idle)?, disk.length(File::Blocks)?];
     // What the idle checkpoint has reserved pays for the map. The others may be from an earlier attempt.
     let fresh = [idle, File::Map, File::Log];
     fresh.into_iter().try_for_each(|file| empty(disk, file))?;
@@ -43,7 +42,8 @@ pub fn convert(
     }
     let superblock = build(&mut counting, &mut found, [slots.into(), unused], tuning, progress)?;
     if counting.is_full {
-        let more = counting.ends[current as usize].saturating_sub(current_bytes) + lacking;
+        // The checkpoints count in full, since a copy may have left holes in them.
+        let more = counting.ends[current as usize] + lacking;
         let needed = fresh.map(|it| counting.ends[it as usize]).iter().sum::<u64>() + more;
         fresh.into_iter().try_for_each(|file| empty(disk, file))?;
         let _its_next_start_tries_again =

@@ -1,4 +1,4 @@
-# N290: a power loss while carried commits are put back ruins the store
+# N330: a power loss while carried commits are put back ruins the store
 
 Status: fixed
 Found by: reading the start, while writing the conversion.

@@ -1,0 +1,134 @@
+//! A store of format 6 is converted on a disk that is full, that loses power, or that is attached.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use twinvol_host::disk::Files;
+use twinvol_rig::{Node, Side};
+
+use crate::old_formats::{VOLUME, exported, store_bytes, unpack};
+use crate::support::*;
+
+fn is_converted(node: &Node) -> bool {
+    !twinvol_store::older::is_on(&mut Files::open(&data_dir(node), false).unwrap()).unwrap()
+}
+
+fn move_data(node: &Node, to: &Path) {
+    copy_dir(&data_dir(node), to);
+    tool("sync", &["--file-system", text(to)]);
+    fs::remove_dir_all(data_dir(node)).unwrap();
+    std::os::unix::fs::symlink(to, data_dir(node)).unwrap();
+}
+
+#[test]
+fn a_conversion_names_the_room_that_it_lacks_and_with_that_room_tells_systemd_its_progress() {
+    let disk = Mount::small(256 * MIB);
+    let pair = unpack("74529b7");
+    let node = &pair.a;
+    move_data(node, &disk.join("data"));
+    let [blocks, ..] = store_bytes(node);
+    disk.fill();
+    assert!(node.try_start().is_err());
+    assert!(store_bytes(node)[0] == blocks);
+    assert_eq!(exported(node), VOLUME);
+
+    let log = node.log();
+    let (_, rest) = log.split_once("to the new format takes ").expect(&log);
+    let (mebibytes, _) = rest.split_once(" MiB of free space").unwrap();
+    tool("truncate", &[&format!("--size=-{mebibytes}M"), text(&disk.join("ballast"))]);
+    tool("sync", &["--file-system", text(&disk.join(""))]);
+    let path = pair.scratch().join("systemd");
+    let systemd = UnixDatagram::bind(&path).unwrap();
+    systemd.set_read_timeout(Some(twinvol_rig::PATIENCE)).unwrap();
+    node.spawn_with(&[("NOTIFY_SOCKET", path)]);
+    let mut heard = String::new();
+    while !heard.contains("READY=1") {
+        let mut message = [0; 256];
+        let length = systemd.recv(&mut message).unwrap_or_else(|_| panic!("{}", node.log()));
+        heard += str::from_utf8(&message[..length]).unwrap();
+    }
+    assert_mentions(&heard, "status=converting the store: 100%\nextend_timeout_usec=");
+    node.stop();
+    assert!(is_converted(node) && exported(node) == VOLUME);
+}
+
+#[test]
+fn the_clean_stop_of_an_older_store_still_counts_after_a_conversion_that_found_no_room() {
+    let disk = Mount::small(256 * MIB);
+    let pair = unpack("e75a101d");
+    let (node, image) = (&pair.b, pair.scratch().join("image"));
+    move_data(node, &disk.join("data"));
+    let passes_for_a_copy = || {
+        let mut export = node.twinvol("export");
+        let output = export.arg(&image).args(["--salvage", "--overwrite"]).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("files are copies")
+    };
+    assert!(passes_for_a_copy());
+
+    // What that commit would have written, had these been the files on which it stopped.
+    let found = |name: &str| node.settings.dir.join(name).metadata().unwrap();
+    let birth =
+        |name| found(name).created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos();
+    let path = node.settings.dir.join("stopped");
+    let home = fs::read_to_string(&path).unwrap().lines().next().unwrap().to_owned();
+    let mut note = format!("{home}\n{}\n{}\n", birth("stopped"), birth("data/stopped"));
+    for name in ["data/blocks", "data/checkpoint-a", "data/checkpoint-b", "memo"] {
+        let it = found(name);
+        note += &format!("{} {} {}.{:09}\n", birth(name), it.len(), it.mtime(), it.mtime_nsec());
+    }
+    fs::write(path, note).unwrap();
+    assert!(!passes_for_a_copy());
+    disk.fill();
+    assert!(node.try_start().is_err());
+    assert_mentions(&node.log(), "of free space");
+    assert!(!passes_for_a_copy());
+}
+
+#[test]
+fn a_conversion_that_loses_power_keeps_the_write_that_only_the_memo_has() {
+    let mut formats = [0; 2];
+    for (call, step) in [("fdatasync", 3), ("pwritev2", 1)] {
+        for count in (1..).step_by(step) {
+            let disk = UnbackedDisk::new();
+            let pair = unpack("e75a101d-gone-back");
+            move_data(&pair.a, &disk.join("data"));
+            let strace = format!(
+                "strace -fo /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count}"
+            );
+            assert!(started_by(&pair.a, &strace).try_start().is_err());
+            disk.lose_power();
+            let was_converted = is_converted(&pair.a);
+            formats[usize::from(was_converted)] += 1;
+            pair.a.start();
+            assert_eq!(pair.a.copies().len(), 1);
+            pair.a.stop();
+            assert_eq!(exported(&pair.a), VOLUME, "at {call} number {count}");
+            if was_converted {
+                break;
+            }
+        }
+    }
+    assert!(formats[0] >= 6 && formats[1] == 2, "{formats:?}");
+}
+
+#[test]
+fn an_attached_disk_of_an_older_format_is_converted_only_if_it_is_this_nodes() {
+    let (old, pair) = (unpack("74529b7"), Servers::start(depot().size_bytes(1 << 30)));
+    pair.b.stop();
+    pair.fail_disk(Side::A);
+    let attach = |owner: &Node| {
+        pair.fit_new_disk(Side::A);
+        copy_dir(&data_dir(owner), &data_dir(&pair.a));
+        pair.a.run("attach", &[])
+    };
+    assert_mentions(&attach(&old.b).refused(), "belongs to another node");
+    assert!(store_bytes(&pair.a) == store_bytes(&old.b));
+    attach(&old.a).ok();
+    assert!(is_converted(&pair.a));
+    pair.a.stop();
+    assert_eq!(exported(&pair.a), VOLUME);
+}
