@@ -31,6 +31,14 @@ fn add_copy(pair: &Pair) {
 fn settle(pair: &Pair) {
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
+    settle_copies(pair);
+}
+
+/// Or a bulk release would skip them.
+fn settle_copies(pair: &Pair) {
+    for copy in pair.a.copies().iter().filter(|copy| copy["settled"].is_null()) {
+        pair.a.run("settle", &[copy_id(copy), "--evidence", "/dev/null"]).ok();
+    }
 }
 
 /// Runs `twinvol fleet` on a terminal, does something while it asks, and then gives `answer`.
@@ -83,6 +91,8 @@ fn without_an_operators_key_nothing_can_be_changed() {
     on_both("add", &["sam", &key]);
     let (code, steps) = fleet.json(&["resolve", "york", "--winner", "a", "--yes", "--key", &file]);
     assert_eq!((code, outcomes(&steps).as_str()), (0, "york done"));
+    pair.wait_for("connected");
+    settle_copies(&pair);
     let (code, steps) = fleet.json(&["release", "york", "--yes", "--key", &file]);
     assert_eq!((code, outcomes(&steps).as_str()), (0, "york done, york done"));
     // Both nodes' audit logs have the resolution and the two releases under sam's name and key.
@@ -286,6 +296,7 @@ fn what_appears_after_the_plan_was_shown_is_left_alone() {
     diverge(&hull);
     diverge_anew(&york);
     assert_eq!(follow(&["resolve", "--winner", "a"]), "hull skipped, york skipped");
+    [&hull, &york].into_iter().for_each(settle_copies);
     save(&["release"]);
     settle(&hull);
     assert_eq!(follow(&["release"]), "hull done, hull skipped, york done, york done");
@@ -394,6 +405,7 @@ fn a_new_copy_with_an_old_date_is_not_released_for_its_age() {
     std::fs::remove_dir_all(data_dir(&pair.b)).unwrap();
     pair.b.start();
     pair.wait_for("connected");
+    settle_copies(&pair);
     let release = |more: &[&str]| {
         outcomes(&fleet.json(&[&["release", "york", "--older-than", "8s"], more].concat()).1)
     };

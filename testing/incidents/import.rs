@@ -1,9 +1,14 @@
-//! Bringing an existing disk in, with the guide's command.
+//! Bringing an image or a disk in: with `import`, and with a stock client.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
 
 use tempfile::NamedTempFile;
+use twinvol_rig::nbd::Uri;
+use twinvol_rig::{Node, Output, Pair, run, tied_command};
 
 use crate::support::*;
 
@@ -26,4 +31,136 @@ fn an_imported_image_arrives_on_both_nodes_and_its_holes_and_zeros_take_no_space
     for node in pair.nodes() {
         assert!(node.count("used_bytes") < MIB, "{}", node.status());
     }
+}
+
+const SMALL: u64 = 32 * MIB;
+
+/// As large as the volume. It begins with so much noise, and the rest is a hole.
+fn image(pair: &Pair, name: &str, noise_bytes: u64) -> PathBuf {
+    let (path, mut noise) =
+        (pair.scratch().join(name), vec![0; usize::try_from(noise_bytes).unwrap()]);
+    fastrand::Rng::with_seed(name.bytes().map(u64::from).sum()).fill(&mut noise);
+    fs::write(&path, noise).unwrap();
+    File::options().write(true).open(&path).unwrap().set_len(SMALL).unwrap();
+    path
+}
+
+fn import(node: &Node, image: &Path) -> Output {
+    node.run("import", &[text(image), "--yes", "--json"])
+}
+
+#[track_caller]
+fn assert_equal(image: &Path, uri: &Uri) {
+    tool("qemu-img", &["compare", "-f", "raw", "-F", "raw", text(image), &uri.to_string()]);
+}
+
+#[test]
+fn a_repeated_import_writes_only_what_differs_and_keeps_a_copy_only_of_what_would_be_lost() {
+    let pair = depot().size_bytes(SMALL).start();
+    let (first, second) = (image(&pair, "first", SMALL), image(&pair, "second", MIB));
+    let passes = |node, image: &Path, changed_blocks: u64, copies| {
+        assert_eq!(import(node, image).json()["changed_blocks"], changed_blocks);
+        for node in pair.nodes() {
+            assert_equal(image, &node.read_only_uri());
+            assert_eq!(node.copies().len(), copies);
+        }
+        pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
+    };
+    passes(&pair.a, &first, SMALL / BLOCK, 0);
+    passes(&pair.a, &first, 0, 0);
+    File::options().write(true).open(&first).unwrap().write_all_at(b"a sale", 9 * MIB).unwrap();
+    let sent = pair.a.count("resync_bytes_sent_total");
+    passes(&pair.a, &first, 1, 0);
+    assert!(pair.a.count("resync_bytes_sent_total") - sent <= 2 * BLOCK);
+
+    passes(&pair.b, &second, SMALL / BLOCK, 1);
+    pair.nodes().into_iter().for_each(|node| assert_equal(&first, &copy_uri(&node.copies()[0])));
+    Record::written(&pair.a, 5..6);
+    pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
+    passes(&pair.b, &second, 1, 2);
+    assert_mentions(&pair.b.run("audit", &[]).ok(), "imported 32");
+    pair.a.run("verify", &[]).ok();
+}
+
+#[test]
+fn an_image_that_is_too_large_cut_short_or_not_raw_is_refused_and_changes_nothing() {
+    let pair = depot().size_bytes(SMALL).start();
+    let (old, _) = (image(&pair, "old", MIB), image(&pair, "new", MIB));
+    import(&pair.a, &old).ok();
+    let shell = |script: &str| {
+        let script = format!("import() {{ {BINARY} import \"$0\" --yes \"$@\"; }}; {script}");
+        run(tied_command("bash")
+            .args(["-ec", &script])
+            .arg(&pair.a.settings.dir)
+            .current_dir(pair.scratch()))
+    };
+    shell("mkfs.ext4 -q ext4 16M; truncate -s 32M table; echo , | sfdisk -q -X gpt table").ok();
+    for (script, complaint) in [
+        ("cp new x; truncate -s +512 x; import x", "too large"),
+        ("cat new new | import -", "too large"),
+        ("head -c 16M new >x; import x", "cut short"),
+        ("head -c 16M new | import -", "cut short"),
+        ("head -c 16M new | import - --size 20MiB", "cut short"),
+        ("head -c 15M ext4 | import -", "its ext4 file system takes"),
+        ("head -c 15M table >x; import x", "its partition table takes"),
+        ("true | import -", "is empty"),
+        ("qemu-img convert -O qcow2 new x; import x", "qcow2"),
+        ("gzip <new >x; import x", "gzip"),
+        ("tar c new | import -", "tar archive"),
+        ("import .", "directory"),
+        ("import absent", "no such file"),
+    ] {
+        assert_mentions(&shell(script).refused(), complaint);
+    }
+    assert_mentions(&pair.a.run("import", &[text(&old)]).refused(), "--yes");
+    assert_equal(&old, &pair.a.read_only_uri());
+    assert!(pair.a.copies().is_empty());
+
+    pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
+    shell("disk=$(losetup --show -f ext4); trap 'losetup -d $disk' EXIT; import $disk").ok();
+    assert_equal(&pair.scratch().join("ext4"), &pair.b.read_only_uri());
+    let _holder = pair.b.client();
+    wait_for_holders(&pair.a, &["b"]);
+    pair.nodes()
+        .into_iter()
+        .for_each(|node| assert_mentions(&import(node, &old).refused(), "holds the volume"));
+}
+
+/// An import from a pipe that has had all but the last block.
+fn nearly_import(node: &Node, image: &Path) -> (Child, Vec<u8>) {
+    let mut child =
+        node.twinvol("import").args(["-", "--yes"]).stdin(Stdio::piped()).spawn().unwrap();
+    let mut data = fs::read(image).unwrap();
+    let rest = data.split_off(data.len() - 4096);
+    child.stdin.as_mut().unwrap().write_all(&data).unwrap();
+    (child, rest)
+}
+
+#[test]
+fn an_import_that_is_killed_changes_nothing_and_one_in_a_cut_reaches_the_other_node_later() {
+    let pair = depot().cuttable().size_bytes(SMALL).start();
+    let (old, new) = (image(&pair, "old", MIB), image(&pair, "new", SMALL));
+    import(&pair.a, &old).ok();
+    let (mut command, _) = nearly_import(&pair.a, &new);
+    twinvol_rig::wait_until("it has written", || pair.a.count("used_bytes") > 4 * MIB);
+    command.kill().unwrap();
+    command.wait().unwrap();
+
+    let (mut command, rest) = nearly_import(&pair.a, &new);
+    pair.a.kill();
+    let _it_may_have_ended = command.stdin.take().unwrap().write_all(&rest);
+    assert!(!command.wait().unwrap().success());
+    pair.a.start();
+    pair.wait_for("connected");
+    pair.nodes().into_iter().for_each(|node| assert_equal(&old, &node.read_only_uri()));
+
+    pair.separate();
+    let sale = Record::written(&pair.a, 5..6);
+    wait_for_clients(&pair.a, &[]);
+    assert_eq!(import(&pair.a, &new).json()["mirrored"], false);
+    pair.a.kill();
+    pair.a.start();
+    pair.rejoin("connected");
+    assert_equal(&new, &pair.b.read_only_uri());
+    sale.assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "a")), "the copy");
 }

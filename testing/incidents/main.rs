@@ -9,6 +9,7 @@ mod support;
 mod access;
 mod as_shown;
 mod audit;
+mod auditor;
 mod backups;
 mod bad_input;
 mod behind;

@@ -4,24 +4,28 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::ops::{Range, RangeInclusive};
-use std::process::{Child, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 
 use twinvol_rig::nbd::Uri;
-use twinvol_rig::{Pair, run, tied_command};
+use twinvol_rig::{Pair, run, tied_command, wait_until};
 
 use crate::support::*;
 
 pub(crate) const RUNBOOK: &str = include_str!("../../docs/runbook.md");
 const SIZE: u64 = 128 * MIB;
 
-/// The commands under these numbered headings.
-fn commands(steps: RangeInclusive<u32>) -> String {
+/// The commands under these numbered headings, but for the blocks that are for the `other` database.
+fn commands(steps: RangeInclusive<u32>, other: &str) -> String {
     let sections = steps.map(|step| {
         let (_, rest) = RUNBOOK.split_once(&format!("\n### {step}. ")).expect("the step exists");
         rest.split("\n### ").next().unwrap()
     });
     let blocks = sections.flat_map(|section| section.split("```sh\n").skip(1));
-    blocks.map(|block| block.split("```").next().unwrap()).collect()
+    blocks
+        .map(|block| block.split("```").next().unwrap())
+        .filter(|it| !it.contains(other))
+        .collect()
 }
 
 /// The runbook's own settings, and then ours. So each that it uses must be one that it introduces.
@@ -30,7 +34,7 @@ fn settings(ours: &[(&str, &str)]) -> String {
     let names = theirs.lines().map(|line| line.split('=').next().unwrap());
     assert!(names.eq(ours.iter().map(|(name, _)| *name)), "{theirs}");
     let ours = String::from_iter(ours.iter().map(|(name, value)| format!("{name}='{value}'\n")));
-    format!("set -u\n{theirs}{ours}")
+    format!("set -eu\ncd /\n{theirs}{ours}")
 }
 
 /// A till that never closes its database, so that its sales stay in SQLite's log. It is left in the
@@ -86,49 +90,146 @@ fn from_diverged_to_the_missing_sales(table: Option<&str>, bytes: Range<u64>) {
     let missing = 100..180;
     let till_b = OpenTill::sell(&office_b, missing.clone());
     pair.rejoin("diverged");
+    pair.wait_for_replicas();
 
-    let case = pair.scratch().join("case");
-    let settings = settings(&[
-        ("NODE", text(&pair.a.settings.dir)),
-        ("WINNER", "a"),
-        ("PARTITION", if table.is_some() { "2" } else { "" }),
-        ("DATABASE", "sales.db"),
-        ("LIVE", text(&office_a.mount.join(""))),
-        ("CASE", text(&case)),
-    ]);
-    let follow = |steps| {
-        let session = on_a_terminal(&format!("{settings}{}", commands(steps)), "y\n");
-        println!("{}", session.screens.concat());
-        for left_mounted in ["copy", "overlay"].into_iter().filter(|_| !session.succeeded) {
-            run(tied_command("umount").arg("--lazy").arg(case.join(left_mounted)));
-        }
-        assert!(session.succeeded);
-        session.screens
-    };
-
-    assert_mentions(&follow(1..=2)[0], "do not use --merge");
+    let auditor = Auditor::new(&pair, &office_a, "sales.db", "psql");
+    assert_mentions(&auditor.follow(1..=1), "/sales.db-wal");
+    // Before the resolve, and after it.
+    auditor.follow(3..=4);
+    assert_eq!(auditor.tickets(), BTreeSet::from_iter(missing.clone()));
+    tool(BINARY, &["unmount", text(&auditor.case.0)]);
+    auditor.follow(2..=2);
     drop((till_b, office_b));
+    pair.wait_for("connected");
     office_a.sell(160..170);
-    let copy = copy_uri(&pair.a.copies()[0]);
+    let copy = copy_uri(&copy_of(&pair.a, "b"));
     let before = hash(&copy);
-    let (id, saved) = (copy_id(&pair.a.copies()[0]).to_owned(), pair.scratch().join("saved.img"));
-    pair.a.run("export", &["--copy", &id, text(&saved)]).ok();
     assert_needs_recovery(&pair, &copy, &bytes, missing.start);
 
-    assert_mentions(&follow(3..=6)[0], "recovering journal");
-    let found = fs::read_to_string(case.join("missing-sales.txt")).unwrap();
-    let tickets = found.lines().skip(1).map(|row| row.split(',').next().unwrap().parse().unwrap());
-    assert_eq!(BTreeSet::<u32>::from_iter(tickets), BTreeSet::from_iter(missing));
-    assert_eq!(fs::read_to_string(case.join("copy.sha256")).unwrap(), before);
+    auditor.follow(3..=5);
+    assert_eq!(auditor.tickets(), BTreeSet::from_iter(missing));
+    let evidence = tool("sha256sum", &[text(&auditor.missing)]);
     for node in pair.nodes() {
-        assert_eq!(hash(&copy_uri(&node.copies()[0])), before);
+        assert_eq!(hash(&copy_uri(&copy_of(node, "b"))), before);
+        assert_mentions(&node.run("audit", &[]).ok(), &evidence[..64]);
     }
-    tool("qemu-img", &["compare", text(&saved), &copy.to_string()]);
-    assert_mentions(&fs::read_to_string(case.join("audit.txt")).unwrap(), &id);
     assert_eq!(sales_in(&office_a.database()), BTreeSet::from_iter(0..170));
+}
 
-    follow(7..=7);
-    assert!(pair.b.copies().is_empty());
+struct Auditor {
+    settings: String,
+    other_database: &'static str,
+    case: MountPoint,
+    missing: PathBuf,
+}
+
+impl Auditor {
+    fn new(pair: &Pair, live: &Office, files: &str, other_database: &'static str) -> Auditor {
+        let (case, missing) = (MountPoint::new(), pair.scratch().join("missing.csv"));
+        let settings = settings(&[
+            ("NODE", text(&pair.a.settings.dir)),
+            ("WINNER", "a"),
+            ("LOSER", "b"),
+            ("FILES", files),
+            ("DATABASE", "postgres"),
+            ("LIVE", text(&live.mount.join(""))),
+            ("CASE", text(&case.0)),
+            ("MISSING", text(&missing)),
+        ]);
+        let lines = commands(1..=4, other_database).replace("\\\n", "").lines().count();
+        assert!(lines <= 6, "it takes {lines} commands");
+        Auditor { settings: settings + "export PGHOST=$LIVE/pg\n", other_database, case, missing }
+    }
+
+    fn follow(&self, steps: RangeInclusive<u32>) -> String {
+        let session = on_a_terminal(
+            &format!("{}{}", self.settings, commands(steps, self.other_database)),
+            "y\n",
+        );
+        assert!(session.succeeded, "{}", session.screens.concat());
+        session.screens.concat()
+    }
+
+    fn tickets(&self) -> BTreeSet<u32> {
+        let found = fs::read_to_string(&self.missing).unwrap();
+        found.lines().skip(1).map(|row| row.split(',').next().unwrap().parse().unwrap()).collect()
+    }
+}
+
+/// A server in an office's directory `pg`. It is never shut down, so its sales stay in its log.
+struct Postgres(Child, PathBuf);
+
+impl Postgres {
+    fn command(program: &str, data: &Path) -> Command {
+        let version = fs::read_dir("/usr/lib/postgresql").unwrap().next().unwrap().unwrap().path();
+        let mut command = tied_command("setpriv");
+        command.args([
+            "--reuid=postgres",
+            "--regid=postgres",
+            "--clear-groups",
+            "--pdeathsig=QUIT",
+        ]);
+        command
+            .arg(version.join("bin").join(program))
+            .env("PGDATA", data)
+            .env("PGHOST", data)
+            .current_dir("/");
+        command
+    }
+
+    fn start(office: &Office) -> Postgres {
+        let data = office.mount.join("pg");
+        let _of_the_other_office =
+            ["postmaster.pid", ".s.PGSQL.5432.lock"].map(|it| fs::remove_file(data.join(it)));
+        let server =
+            Postgres::command("postgres", &data).args(["-h", "", "-k", text(&data)]).spawn();
+        let server = Postgres(server.unwrap(), data);
+        wait_until("PostgreSQL is ready", || {
+            run(&mut Postgres::command("pg_isready", &server.1)).succeeded()
+        });
+        server
+    }
+
+    fn query(&self, sql: &str) -> String {
+        run(Postgres::command("psql", &self.1).args(["-XAtc", sql])).ok()
+    }
+
+    fn sell(&self, Range { start, end }: Range<u32>) {
+        self.query(&format!("INSERT INTO sales SELECT n, clock_timestamp() FROM generate_series({start}, {end} - 1) n"));
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        run(tied_command("kill").args(["-QUIT", &self.0.id().to_string()]));
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn an_auditor_finds_the_missing_sales_in_postgresql_and_releases_the_copy() {
+    let (pair, bytes) = (depot().cuttable().size_bytes(2 * SIZE).start(), 0..2 * SIZE);
+    let office_a = Office::found(&pair.a.uri(), &bytes);
+    let data = office_a.mount.join("pg");
+    tool("install", &["-d", "-o", "postgres", text(&data)]);
+    run(Postgres::command("initdb", &data).args(["--no-sync", "--wal-segsize=1"])).ok();
+    let live = Postgres::start(&office_a);
+    live.query("CREATE TABLE sales (ticket integer PRIMARY KEY, sold timestamptz)");
+    live.sell(0..100);
+    tool("sync", &["--file-system", text(&data)]);
+
+    pair.separate();
+    let office_b = Office::open_part(&pair.b.uri(), &bytes);
+    live.sell(100..160);
+    Postgres::start(&office_b).sell(100..180);
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+
+    let auditor = Auditor::new(&pair, &office_a, "pg", "sqlite3");
+    assert_mentions(&auditor.follow(1..=6), "/pg/pg_wal/");
+    assert_eq!(auditor.tickets(), BTreeSet::from_iter(100..180));
+    assert_eq!(live.query("SELECT count(*) FROM sales"), "160\n");
+    assert!(divergence_copies(&pair.b).is_empty());
 }
 
 #[test]

@@ -766,6 +766,11 @@ impl EventLoop {
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             copies,
             snapshots: SnapshotReport::list(self.node.snapshots(), Some(&self.settings)),
+            copy_pinned_bytes: self
+                .node
+                .pinned_blocks()
+                .map(|(id, blocks)| (id.to_string(), twinvol_host::units::block_bytes(blocks)))
+                .collect(),
             copy_ages_seconds: self
                 .node
                 .copy_ages()

@@ -15,7 +15,7 @@ use twinvol_host::directory::settings::Settings;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::queue::{self, Consumer, Producer};
 use twinvol_mirror::{
-    Act, Answer, Asker, Command, Refusal, Reply, Request, RequestError, State, Witness,
+    Act, Answer, Asker, Command, Export, Refusal, Reply, Request, RequestError, State, Witness,
 };
 
 use super::clients::tls::Certificates;
@@ -81,6 +81,18 @@ impl<T> Pending<T> {
     }
 }
 
+/// A version that the node holds still until this is dropped.
+pub(crate) struct Frozen<'a> {
+    handle: &'a Handle,
+    pub(crate) number: u64,
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        let _a_restart_thaws_everything = self.handle.command(Command::Thaw(self.number));
+    }
+}
+
 /// It belongs in both nodes' logs.
 fn is_joint(command: &Command) -> bool {
     matches!(
@@ -89,6 +101,7 @@ fn is_joint(command: &Command) -> bool {
             | Command::ResolveExactly(..)
             | Command::Release(_)
             | Command::Snapshot(_)
+            | Command::Settle(..)
     )
 }
 
@@ -190,8 +203,21 @@ impl Handle {
 
     /// For commands that only look. A decision needs an asker for the audit log: see [`Self::order`].
     pub fn command(&self, command: Command) -> Result<Answer> {
+        Ok(self.begin(command)?.wait()??)
+    }
+
+    /// The same, without waiting.
+    pub(crate) fn begin(&self, command: Command) -> Result<Pending<Result<Answer, Refusal>>> {
         ensure!(!command.is_decision(), "a decision came without its asker; report this bug");
-        Ok(self.call(|answer| Call::Command(command, None, answer)).wait()??)
+        Ok(self.call(|answer| Call::Command(command, None, answer)))
+    }
+
+    /// For a command that is answered with [`Answer::Frozen`].
+    pub(crate) fn freeze(&self, command: Command) -> Result<Frozen<'_>> {
+        match self.command(command)? {
+            Answer::Frozen(Export::Frozen(number), _) => Ok(Frozen { handle: self, number }),
+            other => unreachable!("{other:?} is no frozen image"),
+        }
     }
 
     pub fn request(&self, request: Request) -> Pending<Result<Reply, RequestError>> {

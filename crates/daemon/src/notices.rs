@@ -13,6 +13,8 @@ pub(super) fn wish(command: &Command) -> String {
         }
         Command::Release(copy) => format!("release copy {copy}"),
         Command::Snapshot(name) => format!("take the snapshot {name:?}"),
+        Command::Settle(copy, _) => format!("settle copy {copy}"),
+        Command::Draft(..) => "make an image the volume".to_owned(),
         Command::Withdraw => "withdraw the resolve that is waiting".to_owned(),
         Command::Verify => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),

@@ -85,9 +85,19 @@ impl Instants {
                 return out.effects.push(Effect::Opened { client, result: Err(denial) });
             }
         }
+        let scratch = versions.freeze();
+        self.keep(versions, owner, scratch, flaw);
+    }
+
+    pub(crate) fn keep(
+        &mut self,
+        versions: &Versions,
+        owner: Owner,
+        scratch: Scratch,
+        flaw: Option<BackupFlaw>,
+    ) {
         self.last_number += 1;
-        let (number, scratch) = (self.last_number, versions.freeze());
-        let unanswered = Some(versions.ticket());
+        let (number, unanswered) = (self.last_number, Some(versions.ticket()));
         self.taken.push(Instant { number, owner, scratch, flaw, unanswered });
     }
 

@@ -17,7 +17,7 @@ mod install;
 mod kernel;
 mod mount;
 mod settings;
-mod tool;
+pub mod tool;
 mod units;
 mod worker;
 
@@ -25,4 +25,5 @@ pub use address::Address;
 pub use attachment::keep_attached;
 pub use contact::run;
 pub use install::{Circumstances, set, unset};
+pub use mount::{is_mounted, unmount};
 pub use settings::{Settings, Source};

@@ -24,12 +24,12 @@ pub(crate) fn mount(device: &str, point: &str, file_system: &str) -> Result<()> 
     .with_context(|| format!("cannot mount the volume on {point} as {file_system}"))
 }
 
-pub(crate) fn is_mounted(point: &str) -> bool {
+pub fn is_mounted(point: &str) -> bool {
     let found = rustix::fs::statx(CWD, point, AtFlags::empty(), StatxFlags::empty());
     found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
-pub(crate) fn unmount(point: &str) -> Result<()> {
+pub fn unmount(point: &str) -> Result<()> {
     match rustix::mount::unmount(point, UnmountFlags::NOFOLLOW) {
         Ok(()) | Err(Errno::INVAL | Errno::NOENT) => Ok(()),
         Err(error) => {

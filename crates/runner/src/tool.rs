@@ -5,10 +5,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail};
 
 /// Returns what it printed. If it fails, the error is its own complaint, on one line.
-pub(crate) fn run<'a>(
-    program: &str,
-    arguments: impl IntoIterator<Item = &'a str>,
-) -> Result<String> {
+pub fn run<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<String> {
     let output = Command::new(program).args(arguments).stdin(Stdio::null()).output();
     let output = output.with_context(|| format!("cannot run {program}; install it"))?;
     if !output.status.success() {

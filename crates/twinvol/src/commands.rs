@@ -8,9 +8,12 @@ use twinvol_host::directory::keys::PublicKey;
 
 use super::args::{Audit, Consent, Export, Hold, Init, Node, Pace, Resolve};
 use super::fleet::FleetCommand;
+use super::import::Import;
 use super::joining::{Invite, Join};
+use super::mount::{Mount, Unmount};
 use super::operators::OperatorCommand;
 use super::service::ServiceCommand;
+use super::settle::Settle;
 
 /// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
 /// cut, and what either wrote is never silently discarded.
@@ -95,6 +98,12 @@ pub(super) enum Command {
         /// The most ranges in each list [default: 5, or 10000 with --json]
         #[arg(long, value_name = "COUNT")]
         ranges: Option<usize>,
+        /// Name the files that each side changed, in ext4 or XFS; this needs root
+        #[arg(long, conflicts_with = "ranges")]
+        files: bool,
+        /// Only the files in this partition
+        #[arg(long, value_name = "NUMBER", requires = "files")]
+        partition: Option<u32>,
     },
     /// Choose the winner of a divergence; the loser's writes are kept as a divergence copy
     ///
@@ -112,6 +121,17 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Mount a copy, a snapshot or either side of a divergence, with its journal replayed
+    ///
+    /// It takes ext4 or XFS, and needs root. The mount can be written, so that a database there can
+    /// recover. Those writes go to an overlay in $TMPDIR or /var/tmp, and the version never changes.
+    Mount(Mount),
+    /// Undo a `mount`, and forget all that was written there
+    Unmount(Unmount),
+    /// Record, on both nodes, that a copy's sales have been dealt with
+    ///
+    /// Until then the fleet lists the pair as unsettled, and `fleet release` skips the copy.
+    Settle(Settle),
     /// Keep the volume as it is now, on both nodes, and print that snapshot's NBD URI
     ///
     /// It holds up no sale, and takes room only as the volume is overwritten. One that is taken in a
@@ -148,6 +168,12 @@ pub(super) enum Command {
     /// A node that may lack the other's latest writes replaces no image and fills no pipe without
     /// --salvage. That is one that is stopped, or that is cut off and was not the one in use.
     Export(Export),
+    /// Make a raw image or a disk the volume, and keep the old volume as a copy
+    ///
+    /// It is refused while a client holds the volume. Nothing changes until all of the image has
+    /// been read. Only blocks that differ are written, so import a disk once while it is in use, and
+    /// again once it is unmounted. It returns when the other node has the image too, or is out of reach.
+    Import(Import),
     /// Cap, pause or resume this pair's resync, until the next such order, or until both daemons are down
     Resync {
         #[command(flatten)]

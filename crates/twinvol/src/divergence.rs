@@ -5,7 +5,7 @@ use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
-use twinvol_host::units::blocks;
+use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{LosersClients, Offline, Preview, Refusal, Resolution};
 
 use super::args::Resolve;
@@ -98,13 +98,13 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
 }
 
 pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
-    let copies = match Connection::open(directory)? {
-        Some(daemon) => daemon.report()?.copies,
+    let (copies, pinned) = match Connection::open(directory)? {
+        Some(daemon) => daemon.report().map(|it| (it.copies, it.copy_pinned_bytes))?,
         None => {
             let settings = directory.settings()?;
             let lock = directory.lock()?;
             let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
-            CopyReport::list(store.copies(), store.doubt_copies(), &settings)
+            (CopyReport::list(store.copies(), store.doubt_copies(), &settings), Default::default())
         }
     };
     if json {
@@ -115,7 +115,8 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     }
     for copy in copies {
         say!("{}  {}\n          {}", copy.id, copy.describe(), copy.uri);
-        for caveat in copy.caveats() {
+        let pins = pinned.get(&copy.id).map(|&bytes| format!("pins {} on this disk", size(bytes)));
+        for caveat in copy.caveats().chain(pins) {
             say!("          {caveat}");
         }
     }
@@ -147,9 +148,10 @@ pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()
     );
     ensure!(report.status.linked, Refusal::NoLink);
     let consequences = format!(
-        "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.\n  \
+        "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.{}\n  \
          To save it first: twinvol export {} --copy {id} FILE",
         copy.describe(),
+        if copy.settled.is_some() { "" } else { " Nobody has settled its sales." },
         shell_word(directory)
     );
     confirm(&consequences, yes)?;

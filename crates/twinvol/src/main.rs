@@ -17,13 +17,16 @@ mod export;
 mod fleet;
 mod health;
 mod hold;
+mod import;
 mod inspect;
 mod joining;
 mod manual;
+mod mount;
 mod operators;
 mod recovery;
 mod service;
 mod set;
+mod settle;
 mod setup;
 mod snapshots;
 mod version;
@@ -91,7 +94,10 @@ fn run(command: Command) -> Result<()> {
         Command::Verify(node) => inspect::verify(&node.directory()),
         Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
         Command::Hold(args) => hold::run(&args),
-        Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),
+        Command::Diff { node, json, files: true, partition, .. } => {
+            diff::files::diff(&node.directory(), partition, json)
+        }
+        Command::Diff { node, json, ranges, .. } => diff::diff(&node.directory(), json, ranges),
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),
         Command::Snapshot { node, name } => snapshots::take(&node.directory(), name),
@@ -109,6 +115,10 @@ fn run(command: Command) -> Result<()> {
         Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),
+        Command::Import(args) => import::import(&args),
+        Command::Mount(args) => mount::mount(&args),
+        Command::Unmount(args) => mount::unmount(&args.path),
+        Command::Settle(args) => settle::settle(&args),
         Command::Manuals { share } => manual::write_all(&share),
         Command::Service(command) => service::run(command),
         Command::Operator(command) => operators::run(command),

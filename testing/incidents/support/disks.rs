@@ -50,6 +50,22 @@ impl Drop for FuseFile {
     }
 }
 
+/// For `twinvol mount`. Whatever a test leaves mounted there goes with it.
+pub(crate) struct MountPoint(pub(crate) PathBuf);
+
+impl MountPoint {
+    pub(crate) fn new() -> MountPoint {
+        MountPoint(TempDir::with_prefix("twinvol case-").unwrap().keep())
+    }
+}
+
+impl Drop for MountPoint {
+    fn drop(&mut self) {
+        run(tied_command("umount").arg("--lazy").arg(&self.0));
+        let _ = fs::remove_dir(&self.0);
+    }
+}
+
 /// Gives the volume a new partition table, from a script for `sfdisk`.
 pub(crate) fn partition(node: &Node, script: &str) {
     let volume = FuseFile::new(&[&node.uri().to_string()]);

@@ -25,7 +25,7 @@ use twinvol_rig::{Builder, Node, PATIENCE, Pair, run, tied_command};
 
 pub(crate) use browser::Browser;
 pub(crate) use disks::{
-    FaultyDisk, FuseFile, Mount, ScratchedDisk, UnbackedDisk, copy_part, partition,
+    FaultyDisk, FuseFile, Mount, MountPoint, ScratchedDisk, UnbackedDisk, copy_part, partition,
 };
 pub(crate) use fleet::Fleet;
 pub(crate) use holds::{assert_critical, assert_held, wait_for_clients, wait_for_holders};

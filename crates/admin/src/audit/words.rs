@@ -1,6 +1,6 @@
 //! The log's events as sentences.
 
-use twinvol_host::units::blocks;
+use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep, SnapshotStep};
 
 use super::Event;
@@ -77,6 +77,20 @@ fn describe(act: &Act) -> String {
             who(asker.as_ref()),
             if *force { ", by force" } else { "" },
             left(copy.as_deref())
+        ),
+        Act::Import { asker, source, bytes, in_use, changed_blocks, copy } => format!(
+            "{} imported {} from {source}{}, which changed {}{}",
+            who(asker.as_ref()),
+            size(*bytes),
+            if *in_use { " while that was in use" } else { "" },
+            blocks(*changed_blocks),
+            left(copy.as_deref())
+        ),
+        Act::Settle { asker, copy, evidence } => format!(
+            "{} settled copy {copy}; the evidence is {}, with SHA-256 {}",
+            who(asker.as_ref()),
+            evidence.name,
+            evidence.sha256
         ),
         Act::Accept { asker } => {
             format!(

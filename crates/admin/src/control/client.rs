@@ -69,6 +69,8 @@ impl Connection {
                 | Query::TakeBackups
                 | Query::ReloadKeys
                 | Query::Empty
+                | Query::Import
+                | Query::Settle(..)
                 | Query::Service(_)
                 | Query::Attach
         );
@@ -99,6 +101,11 @@ impl Connection {
     /// The bytes that follow a [`Response::Data`].
     pub fn read_data(&mut self, into: &mut [u8]) -> Result<()> {
         self.0.read_exact(into).context(LOST)
+    }
+
+    /// For a query that goes on in a protocol of its own.
+    pub fn socket(&self) -> &UnixStream {
+        self.0.get_ref()
     }
 
     pub fn report(mut self) -> Result<Report> {

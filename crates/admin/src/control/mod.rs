@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::succession::Succession;
 use twinvol_mirror::{
-    Acceptance, BackupFlaw, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification,
-    Witness,
+    Acceptance, BackupFlaw, CopyId, DivergenceId, EvidenceFile, Image, Imported, Preview,
+    Resolution, ShownClients, Verification, Witness,
 };
 
 use crate::audit::Event;
@@ -70,6 +70,13 @@ pub enum Query {
         since: Option<Since>,
     },
     Snapshot(String),
+    /// Answered by `Done` if it may begin. The caller then sends [`Piece`]s, and gets `Imported`.
+    Import,
+    /// Answered by `Done`. The caller then sends one byte, and the connection is a read-only NBD one.
+    Open(Subject),
+    /// Answered by a `Side` for each side that is known, and then by `Done`.
+    Sides,
+    Settle(CopyId, EvidenceFile),
     /// Takes up the keys and the settings that are in the node's directory.
     ReloadKeys,
     /// For the admin API. A command on the node changes the file itself.
@@ -98,6 +105,28 @@ pub struct Since {
     pub announces: bool,
 }
 
+/// A version that stands still while it is open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    OwnVolume,
+    PeersVolume,
+    Copy(CopyId),
+}
+
+/// Of an image, in the order of their offsets. The rest is zeros.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Piece {
+    /// Whole blocks, and at most [`Piece::MAX_BYTES`]. They follow the line.
+    Data(Range),
+    End(Image),
+}
+
+impl Piece {
+    pub const MAX_BYTES: usize = 1 << 20;
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Response {
@@ -117,6 +146,13 @@ pub enum Response {
         empty: bool,
     },
     Verified(Verification),
+    Imported(Imported),
+    /// The set of the blocks that it wrote follows the line, in so many bytes.
+    Side {
+        node: String,
+        first_write_unix_seconds: Option<u64>,
+        bytes: usize,
+    },
     Event(Event),
     Witness(Witness),
     Succession(Succession),

@@ -25,6 +25,7 @@ pub enum Condition {
     Separated,
     Resyncing,
     Attention,
+    Unsettled,
     Connected,
 }
 
@@ -48,6 +49,7 @@ impl Condition {
             State::Separated => Condition::Separated,
             State::Resyncing => Condition::Resyncing,
             State::Connected if has_problems => Condition::Attention,
+            State::Connected if node.unsettled_copies().next().is_some() => Condition::Unsettled,
             State::Connected => Condition::Connected,
         });
         each.min().unwrap_or(Condition::Unreachable)
@@ -108,6 +110,10 @@ impl Condition {
             Condition::Attention => {
                 ("attention", "Level, but a node has a problem or could not be asked.")
             }
+            Condition::Unsettled => (
+                "unsettled",
+                "A copy may hold sales that the volume lacks. Recover them, then `twinvol settle`.",
+            ),
             Condition::Connected => ("connected", "Level: each write is on both disks."),
         }
     }

@@ -203,6 +203,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
 pub fn plan_releases(
     pairs: &[Pair],
     is_by_age: bool,
+    is_by_name: bool,
     is_wanted: impl Fn(&Pair, &CopyReport) -> bool,
 ) -> Vec<Step> {
     let mut steps = Vec::new();
@@ -221,7 +222,13 @@ pub fn plan_releases(
             let (outcome, detail) = nothing_to_do(pair, "it holds no copy that matches".into());
             steps.push(Step::none(&pair.pair, outcome, detail));
         } else {
-            steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
+            steps.extend(copies.into_iter().map(|copy| {
+                if is_by_name || copy.in_flight || copy.settled.is_some() {
+                    return release(pair, copy);
+                }
+                let detail = format!("copy {} is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy", copy.id);
+                Step::none(&pair.pair, Outcome::Skipped, detail)
+            }));
         }
     }
     steps

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use twinvol_host::directory::keys::SecretKey;
+use twinvol_host::units::size;
 use twinvol_mirror::{Access, Freshness, State};
 
 use super::ask::ask_all_fairly;
@@ -175,6 +176,15 @@ impl Pair {
         let [Some(&one), Some(&other)] = Vec::from_iter(ages)[..] else { return None };
         let by_date = now.as_secs().saturating_sub(copy.created_unix_seconds);
         Some(Duration::from_secs(by_date.min(one).min(other)))
+    }
+
+    /// A line for each divergence copy: what it pins, and whether it is settled.
+    pub fn kept_copies(&self) -> impl Iterator<Item = String> {
+        self.copies().into_iter().filter(|it| !it.replica && !it.in_flight).map(|copy| {
+            let pinned = self.answering().map(|(_, report)| report.pinned_bytes(copy)).max();
+            let standing = if copy.settled.is_some() { "settled" } else { "unsettled" };
+            format!("copy {} is {standing}, and pins {}", copy.id, size(pinned.unwrap_or(0)))
+        })
     }
 
     /// On either node, oldest first.

@@ -135,7 +135,7 @@ pub fn gather(node: &impl RunningNode, max_ranges: usize) -> Result<Diff> {
     })
 }
 
-fn sides(node: &impl RunningNode) -> Result<(Option<Rule>, Vec<Side>)> {
+pub fn sides(node: &impl RunningNode) -> Result<(Option<Rule>, Vec<Side>)> {
     let is_merely_separated = |error: &anyhow::Error| {
         use Refusal::{Interrupted, NoLink, NotDiverged};
         matches!(error.downcast_ref(), Some(NoLink | NotDiverged | Interrupted))
@@ -170,7 +170,7 @@ fn read_table(
 }
 
 /// The blocks that these bytes of the volume touch.
-fn blocks_of(bytes: &std::ops::Range<u64>) -> std::ops::Range<u32> {
+pub fn blocks_of(bytes: &std::ops::Range<u64>) -> std::ops::Range<u32> {
     let number = |block| u32::try_from(block).expect("it is inside the volume");
     number(bytes.start / BLOCK_BYTES as u64)..number(bytes.end.div_ceil(BLOCK_BYTES as u64))
 }

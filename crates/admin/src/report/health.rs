@@ -95,6 +95,7 @@ checks! {
     RESYNC_PAUSED: Warn,
     COPIES_HELD: Warn,
     COPIES_PILE_UP: Warn,
+    COPY_OUTGROWS_DISK: Warn,
     COPY_UNREADABLE: Warn,
     CLIENT_FENCED: Warn,
     DAMAGE_SEEN: Warn,
@@ -162,7 +163,8 @@ pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Fi
 
 /// Adds what follows from the report's own figures, and sums up.
 pub fn assess(report: &mut Report) {
-    let more = [of_state, copies_held, replica_held, damage_seen, space_low].map(|of| of(report));
+    let more = [of_state, copy_outgrows_disk, copies_held, replica_held, damage_seen, space_low]
+        .map(|of| of(report));
     report.findings.extend(more.into_iter().flatten());
     report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     report.health = report.findings.first().map_or(Health::Ok, |worst| worst.severity);
@@ -229,7 +231,7 @@ fn copies_held(report: &Report) -> Option<Finding> {
     (!copies.is_empty()).then(|| {
         COPIES_HELD.finding(format!(
             "{} keep{} {} that the volume lacks; see `twinvol copies`, recover what is needed, \
-             then `twinvol release`",
+             then `twinvol settle` and `twinvol release`",
             if copies.len() == 1 {
                 "a divergence copy".into()
             } else {
@@ -239,6 +241,10 @@ fn copies_held(report: &Report) -> Option<Finding> {
             blocks(held)
         ))
     })
+}
+
+fn copy_outgrows_disk(report: &Report) -> Option<Finding> {
+    super::growth::warning(report).map(|warning| COPY_OUTGROWS_DISK.finding(warning))
 }
 
 fn damage_seen(report: &Report) -> Option<Finding> {

@@ -6,6 +6,7 @@
 
 pub mod access;
 pub mod diff;
+mod growth;
 pub mod health;
 pub mod latency;
 pub mod partitions;
@@ -20,7 +21,7 @@ use twinvol_host::directory::Space;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::units::{block_bytes, blocks, date};
-use twinvol_mirror::{CopyInfo, DoubtCopyInfo, State, Status};
+use twinvol_mirror::{CopyInfo, DoubtCopyInfo, Settlement, State, Status};
 
 use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
@@ -51,6 +52,9 @@ pub struct Report {
     pub snapshots: Vec<SnapshotReport>,
     /// By id: for how long this node has listed each, by its own clock.
     pub copy_ages_seconds: BTreeMap<String, u64>,
+    /// By id: the most that releasing each would free on this node. That grows as the volume is overwritten.
+    #[serde(default)]
+    pub copy_pinned_bytes: BTreeMap<String, u64>,
     /// The worst of the findings, which come worst first.
     pub health: Health,
     pub findings: Vec<Finding>,
@@ -99,6 +103,15 @@ impl Report {
 
     pub fn held_snapshots(&self) -> impl Iterator<Item = &SnapshotReport> {
         self.snapshots.iter().filter(|it| !it.given_up)
+    }
+
+    pub fn pinned_bytes(&self, copy: &CopyReport) -> u64 {
+        self.copy_pinned_bytes.get(&copy.id).copied().unwrap_or(0)
+    }
+
+    /// The divergence copies whose sales nobody has dealt with yet.
+    pub fn unsettled_copies(&self) -> impl Iterator<Item = &CopyReport> {
+        self.held_copies().filter(|copy| copy.settled.is_none())
     }
 
     /// The other node's volume, if that node is away and had writes that this volume lacks.
@@ -166,6 +179,9 @@ pub struct CopyReport {
     pub in_flight: bool,
     /// The other node is not known to have all of it.
     pub on_one_disk: bool,
+    /// `None` until its sales have been dealt with.
+    #[serde(default)]
+    pub settled: Option<Settlement>,
 }
 
 impl CopyReport {
@@ -201,6 +217,7 @@ impl CopyReport {
             partial: false,
             replica: false,
             in_flight: true,
+            settled: copy.settlement,
             on_one_disk: copy.on_one_disk,
         }
     }
@@ -217,6 +234,7 @@ impl CopyReport {
             partial: copy.partial,
             replica: copy.replica,
             in_flight: false,
+            settled: copy.settlement,
             on_one_disk: copy.on_one_disk,
         }
     }
@@ -233,6 +251,21 @@ impl CopyReport {
         }
     }
 
+    fn standing(&self) -> Option<String> {
+        let settled =
+            self.settled.as_ref().map(|Settlement { evidence, asker, unix_seconds, .. }| {
+                let by = asker
+                    .as_ref()
+                    .map(|it| format!(" by {}", it.claim.as_ref().unwrap_or(&it.name)));
+                let (date, by) = (date(*unix_seconds), by.unwrap_or_default());
+                format!(
+                    "settled at {date}{by}, with {} (SHA-256 {})",
+                    evidence.name, evidence.sha256
+                )
+            });
+        settled.or((!self.replica && !self.in_flight).then(|| "unsettled".into()))
+    }
+
     /// What its reader should know.
     pub fn caveats(&self) -> impl Iterator<Item = String> {
         let unreadable = || format!("unreadable on this node: {}", blocks(self.unreadable_blocks));
@@ -245,6 +278,7 @@ impl CopyReport {
             (self.on_one_disk && self.complete && !self.replica)
                 .then(|| "not yet whole on the other node".into()),
             (self.unreadable_blocks > 0).then(unreadable),
+            self.standing(),
         ]
         .into_iter()
         .flatten()
@@ -253,7 +287,7 @@ impl CopyReport {
 
 /// How far a resync has come.
 pub struct Progress {
-    pub(crate) done_bytes: u64,
+    pub done_bytes: u64,
     pub total_bytes: u64,
 }
 

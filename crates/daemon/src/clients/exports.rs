@@ -30,7 +30,7 @@ impl nbd::Exports for Exports<'_> {
 
 /// The contexts that a client has selected.
 #[derive(Default)]
-pub(super) struct Contexts {
+pub(crate) struct Contexts {
     /// The snapshot of each dirty bitmap, as of the opening. `None` if that had gone by then.
     since: Vec<Option<CopyId>>,
     has_others: bool,
@@ -127,7 +127,7 @@ pub(super) fn cost(command: &Command) -> usize {
 }
 
 /// `None` for a flush: every write that has been answered is durable already.
-pub(super) fn request(export: Export, contexts: &Contexts, command: Command) -> Option<Request> {
+pub(crate) fn request(export: Export, contexts: &Contexts, command: Command) -> Option<Request> {
     Some(match command {
         Command::Flush => return None,
         Command::Allocate { .. } => unreachable!("it is many requests"),
@@ -143,7 +143,7 @@ pub(super) fn request(export: Export, contexts: &Contexts, command: Command) -> 
     })
 }
 
-pub(super) fn reply(nbd: &mut Connection, reply_to: ReplyTo, result: Result<Reply, RequestError>) {
+pub(crate) fn reply(nbd: &mut Connection, reply_to: ReplyTo, result: Result<Reply, RequestError>) {
     match result {
         Ok(Reply::Done) => nbd.reply_done(reply_to),
         Ok(Reply::Data(parts)) => nbd.reply_read(reply_to, parts),

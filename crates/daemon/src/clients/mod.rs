@@ -7,7 +7,7 @@ mod allocation;
 mod arrivals;
 mod client;
 mod departures;
-mod exports;
+pub(crate) mod exports;
 mod moves;
 mod names;
 mod presence;

@@ -5,6 +5,8 @@ pub(crate) mod admin;
 mod caller;
 mod events;
 mod export;
+mod import;
+mod open;
 pub(crate) mod server;
 mod service;
 pub(crate) mod settings;

@@ -11,7 +11,7 @@ use twinvol_admin::report::diff;
 use twinvol_host::system::net;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
 
-use super::{caller, events, export, service, settings};
+use super::{caller, events, export, import, open, service, settings};
 use crate::Handle;
 
 const MAX_CONNECTIONS: usize = 64;
@@ -65,6 +65,10 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
         Query::Export { copy, since } => {
             export::send(handle, copy, since, socket).map(|()| Response::Done)
         }
+        Query::Import => import::receive(handle, socket, &asker()).map(response),
+        Query::Open(subject) => open::serve(handle, subject, socket).map(|()| Response::Done),
+        Query::Sides => open::send_sides(handle, socket).map(|()| Response::Done),
+        Query::Settle(copy, evidence) => decide(Command::Settle(copy, evidence)),
         Query::Events { only_now } => {
             events::send(handle, only_now, socket).map(|()| Response::Done)
         }
@@ -116,6 +120,7 @@ fn response(answer: Answer) -> Response {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
         Answer::WouldAccept(acceptance) => Response::WouldAccept(acceptance),
+        Answer::Imported(imported) => Response::Imported(imported),
         Answer::Verified(verification) => Response::Verified(verification),
         other => unreachable!("{other:?} was not asked for"),
     }

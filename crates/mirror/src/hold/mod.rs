@@ -6,5 +6,5 @@ mod layout;
 mod state;
 
 pub(crate) use self::cache::{Disk, Served};
-pub(crate) use self::layout::find_in_store;
+pub(crate) use self::layout::{TELLING_BLOCKS, find_in_store, recognise};
 pub(crate) use self::state::{Hold, MOST_DEPOSIT_BYTES};

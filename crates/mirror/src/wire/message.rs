@@ -102,6 +102,7 @@ families! {
     #[serde(with = "tagged")] Backup(super::backups::BackupMessage): several,
     Ping(super::liveness::Ping): one,
     #[serde(with = "tagged")] Snapshots(super::snapshots::SnapshotMessage): several,
+    #[serde(with = "tagged")] Settled(Box<super::settlements::Settled>): one,
 }
 
 impl Program {

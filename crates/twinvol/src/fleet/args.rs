@@ -39,14 +39,14 @@ pub(crate) enum FleetCommand {
     },
     /// Choose the winner in many diverged pairs; each loser's writes are kept as a copy
     Resolve(Resolve),
-    /// Destroy copies in many pairs
+    /// Destroy settled copies in many pairs
     Release {
         #[command(flatten)]
         action: Action,
         /// Only copies that both nodes have had for at least this long, like 30d
         #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
         older_than: Option<Duration>,
-        /// Only this copy; may be repeated
+        /// Only this copy, even if it is unsettled; may be repeated
         #[arg(long, value_name = "ID", value_parser = copy_id)]
         copy: Vec<CopyId>,
         /// Copies of writes in flight, which are otherwise left out unless --copy names them

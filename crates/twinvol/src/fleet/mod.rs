@@ -48,7 +48,8 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
             };
             let warning = "Each planned copy will be destroyed on each node that has it, for good.";
             act(&action, warning, |pairs, _| {
-                let mut steps = steps::plan_releases(pairs, older_than.is_some(), is_wanted);
+                let mut steps =
+                    steps::plan_releases(pairs, older_than.is_some(), !ids.is_empty(), is_wanted);
                 steps.extend(steps::unknown_copies(pairs, &ids));
                 steps
             })

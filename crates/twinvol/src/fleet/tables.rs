@@ -32,6 +32,7 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     text += &format!("\n{}", rows[0]);
     for (row, pair) in rows[1..].iter().zip(pairs) {
         text += &format!("\n{row}");
+        text.extend(pair.kept_copies().map(|copy| format!("\n    {copy}")));
         text.extend(pair.problems.iter().map(|problem| format!("\n    {problem}")));
     }
     text

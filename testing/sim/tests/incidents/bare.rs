@@ -22,10 +22,17 @@ pub(crate) const HOLD: u8 = 13;
 
 pub(crate) const SALE: u8 = 0x5a;
 
+/// Its files, and what lay under each write that is not synced yet.
 #[derive(Clone, Default)]
-pub(crate) struct MemoryDisk([Vec<u8>; File::ALL.len()]);
+pub(crate) struct MemoryDisk([Vec<u8>; File::ALL.len()], Vec<(File, u64, Vec<u8>)>);
 
 impl MemoryDisk {
+    pub(crate) fn lose_power(&mut self) {
+        while let Some((file, offset, old)) = self.1.pop() {
+            self.range(file, offset, old.len()).copy_from_slice(&old);
+        }
+    }
+
     fn range(&mut self, file: File, offset: u64, bytes: usize) -> &mut [u8] {
         let (file, start) = (&mut self.0[file as usize], usize::try_from(offset).unwrap());
         file.resize(file.len().max(start + bytes), 0);
@@ -39,6 +46,14 @@ impl Disk for MemoryDisk {
     }
 
     fn run(&mut self, op: Op) -> Outcome {
+        match op {
+            Op::Write { file, offset, ref parts } => {
+                let old = self.range(file, offset, parts.iter().map(Bytes::len).sum()).to_vec();
+                self.1.push((file, offset, old));
+            }
+            Op::Sync { file, .. } => self.1.retain(|it| it.0 != file),
+            _ => {}
+        }
         match op {
             Op::Read { file, offset, bytes } => {
                 return Ok(self.range(file, offset, bytes).to_vec().into());

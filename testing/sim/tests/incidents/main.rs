@@ -21,6 +21,7 @@ mod guests;
 mod history;
 mod holds;
 mod impatience;
+mod imports;
 mod in_flight;
 mod last_disk;
 mod leases;

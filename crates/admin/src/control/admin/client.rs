@@ -169,6 +169,7 @@ mod tests {
     #[test]
     fn a_status_has_room_for_the_most_copies_of_writes_in_flight() {
         let copy = CopyReport {
+            settled: None,
             id: "0".repeat(16),
             node: "n".repeat(64),
             changed_blocks: 1 << 30,

@@ -80,6 +80,9 @@ fn rows(pair: &Pair) -> Markup {
             td.number { (figure(pair.unmirrored_bytes, size(pair.unmirrored_bytes))) }
             td.number { (figure(copies as u64, copies.to_string())) }
         }
+        @for copy in pair.kept_copies() {
+            tr.problem { td {} td.long.quiet colspan="5" { (sentence(&copy)) } }
+        }
         @for problem in &pair.problems {
             tr.problem { td {} td.long colspan="5" { (sentence(problem)) } }
         }

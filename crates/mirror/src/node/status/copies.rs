@@ -41,6 +41,13 @@ impl Node {
         copies.map(move |it| (it.listing.id, now.as_secs().saturating_sub(it.listed_unix_seconds)))
     }
 
+    /// The most blocks in which each divergence copy differs from the volume. It takes no other room.
+    pub fn pinned_blocks(&self) -> impl Iterator<Item = (CopyId, u64)> {
+        let (contents, copies) =
+            (self.parts.versions.contents(), self.parts.versions.catalogue().ordinary());
+        copies.filter_map(|it| Some((it.listing.id, contents.most_apart_from_volume(it.version?))))
+    }
+
     pub(super) fn report_doubt_copies(&self, problems: &mut Problems) {
         let versions = &self.parts.versions;
         if versions.catalogue().doubt_copies_pile_up() {

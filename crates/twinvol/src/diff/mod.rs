@@ -1,5 +1,7 @@
 //! `twinvol diff` for people: when, how much and where each side wrote, and what can be done.
 
+pub(super) mod files;
+
 use anyhow::Result;
 use twinvol_admin::control::client::{self, unexpected};
 use twinvol_admin::control::{Query, Response};

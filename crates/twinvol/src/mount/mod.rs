@@ -1,0 +1,149 @@
+//! `twinvol mount` and `unmount`: any version but the live one, as a file system.
+
+pub(crate) mod overlay;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use twinvol_admin::control::Subject;
+use twinvol_admin::control::client::Connection;
+use twinvol_admin::report::{CopyReport, Report};
+use twinvol_host::directory::Directory;
+use twinvol_host::units::blocks;
+use twinvol_mirror::{Refusal, State};
+
+use self::overlay::{Overlay, Place};
+use crate::args::{Node, copy_id};
+
+#[derive(Args)]
+pub(super) struct Mount {
+    #[command(flatten)]
+    node: Node,
+    /// A copy's id, a snapshot's name, or a node's name: for its side of a divergence, and
+    /// afterwards for the one unsettled copy that has its writes
+    #[arg(value_name = "ID|NAME")]
+    version: String,
+    /// An empty directory, which is made if there is none
+    path: PathBuf,
+    /// As `diff` numbers it; needed only if several have a file system
+    #[arg(long, value_name = "NUMBER")]
+    partition: Option<u32>,
+}
+
+#[derive(Args)]
+#[command(allow_missing_positional = true)]
+pub(super) struct Unmount {
+    /// The node's directory, which may be left out
+    dir: Option<PathBuf>,
+    /// As it was given to `mount`
+    pub(super) path: PathBuf,
+}
+
+pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<()> {
+    let directory = node.directory();
+    let (subject, version) = find(&steady_report(&directory)?, version)?;
+    let is_new = !path.exists();
+    let is_free = || fs::read_dir(path).is_ok_and(|mut it| it.next().is_none());
+    // Sales that went there would be gone with the overlay.
+    ensure!(
+        is_new || (is_free() && !twinvol_runner::is_mounted(&path.to_string_lossy())),
+        "{} is not an empty directory, or something is mounted on it",
+        path.display()
+    );
+    let overlay = Overlay::open(&directory, subject)?;
+    let place = only_place(&overlay, *partition)?;
+    fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
+    overlay.mount(&place, path).inspect_err(|_| drop(is_new.then(|| fs::remove_dir(path))))?;
+    say!(
+        "Mounted {version} on {}. Whatever is written there goes with `twinvol unmount`.",
+        path.display()
+    );
+    Ok(())
+}
+
+/// With what to call it.
+fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
+    let of_copy = |copy: &CopyReport| {
+        check_whole(copy)?;
+        let id = copy_id(&copy.id).map_err(anyhow::Error::msg)?;
+        Ok((Subject::Copy(id), format!("copy {id}")))
+    };
+    let (status, id) = (&report.status, copy_id(name).map(|id| id.to_string()));
+    if let Some(copy) = report.copies.iter().find(|copy| Ok(&copy.id) == id.as_ref()) {
+        return of_copy(copy);
+    }
+    let is_side = name == status.node || status.peer.as_deref() == Some(name);
+    // A snapshot that is named like a node goes by its id.
+    let mut snapshots = report.snapshots.iter();
+    if let Some(it) = snapshots.find(|it| it.id == name || (it.name == name && !is_side)) {
+        it.check_held()?;
+        let id = copy_id(&it.id).map_err(anyhow::Error::msg)?;
+        return Ok((Subject::Copy(id), format!("snapshot {}", it.name)));
+    }
+    ensure!(is_side, "no copy, snapshot or node is called {name:?}; see `twinvol copies`");
+    if status.state == State::Diverged || report.replica().is_some() {
+        let side = if name == status.node { Subject::OwnVolume } else { Subject::PeersVolume };
+        return Ok((side, format!("{name}'s version, as it is now,")));
+    }
+    match Vec::from_iter(report.unsettled_copies().filter(|copy| copy.node == name))[..] {
+        [copy] => of_copy(copy),
+        [] => bail!(
+            "the pair has not diverged, and no unsettled copy is {name}'s; see `twinvol copies`"
+        ),
+        _ => bail!(
+            "several unsettled copies are {name}'s; give the id of one, from `twinvol copies`"
+        ),
+    }
+}
+
+/// Just after a resolve, its copy is yet to be listed, and an older one must not be taken for it.
+fn steady_report(directory: &Directory) -> Result<Report> {
+    let deadline = Instant::now() + Duration::from_secs(5);
+    loop {
+        let report = Connection::require(directory)?.report()?;
+        let is_steady = matches!(report.status.state, State::Connected | State::Diverged);
+        if is_steady || !report.status.linked || Instant::now() > deadline {
+            return Ok(report);
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn check_whole(copy: &CopyReport) -> Result<()> {
+    let CopyReport { id, unreadable_blocks, .. } = copy;
+    ensure!(!copy.in_flight, "copy {id} holds only writes that were in flight, and no file system");
+    ensure!(copy.complete || copy.replica, Refusal::CopyNotHere);
+    ensure!(
+        !copy.partial && *unreadable_blocks == 0,
+        "copy {id} is partial here, with {} unreadable, so sales could be missed; use the other node, or \
+         salvage it with `twinvol export --copy {id} --salvage`",
+        blocks(*unreadable_blocks)
+    );
+    Ok(())
+}
+
+fn only_place(overlay: &Overlay, partition: Option<u32>) -> Result<Place> {
+    let mut places = overlay.places(partition)?;
+    if places.len() > 1 {
+        places.retain(|place| overlay.file_system(place).is_ok());
+    }
+    match &places[..] {
+        [] => bail!("no partition holds an ext4 or XFS file system"),
+        [_] => Ok(places.remove(0)),
+        _ => {
+            let names = Vec::from_iter(places.iter().map(Place::to_string)).join(" and ");
+            bail!("{names} each hold a file system; choose one with --partition")
+        }
+    }
+}
+
+pub(super) fn unmount(path: &Path) -> Result<()> {
+    let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    ensure!(overlay::is_under(&path), "`twinvol mount` has mounted nothing on {}", path.display());
+    twinvol_runner::unmount(&path.to_string_lossy())?;
+    say!("Unmounted {}.", path.display());
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! A version as a file that takes writes, and forgets them: nbdkit's `cow` filter behind nbdfuse.
+//!
+//! The file's mount is detached as soon as a loop device has it open. So nothing is left to tidy up: both
+//! programs end, and the node lets the version go, when the last file system on it is unmounted.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::mount::UnmountFlags;
+use tempfile::TempDir;
+use twinvol_admin::control::client::Connection;
+use twinvol_admin::control::{Query, Subject};
+use twinvol_admin::report::partitions::{self, Partition};
+use twinvol_host::directory::Directory;
+use twinvol_runner::tool;
+use twinvol_store::{BLOCK_BYTES, offset_of};
+
+/// By this name a loop device is known to be one of ours.
+const FILE_NAME: &str = "twinvol-overlay";
+
+pub(crate) struct Overlay(TempDir);
+
+/// Where a file system may be.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Place {
+    /// `None` for all of a volume that has no partition table.
+    pub(crate) partition: Option<u32>,
+    pub(crate) bytes: std::ops::Range<u64>,
+}
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.partition {
+            Some(number) => write!(f, "partition {number}"),
+            None => f.write_str("the volume"),
+        }
+    }
+}
+
+impl Overlay {
+    pub(crate) fn open(directory: &Directory, subject: Subject) -> Result<Overlay> {
+        ensure!(rustix::process::geteuid().is_root(), "this mounts a file system; run it as root");
+        tool::run("nbdkit", ["--version"])?;
+        let mut daemon = Connection::require(directory)?;
+        daemon.ask(&Query::Open(subject))?;
+        daemon.socket().write_all(b"\n")?;
+        // Unlike the original, a duplicate is inherited.
+        let socket = rustix::io::dup(daemon.socket())?;
+        let mut private = tempfile::Builder::new();
+        let overlay = Overlay(
+            private.prefix("twinvol-").permissions(fs::Permissions::from_mode(0o700)).tempdir()?,
+        );
+        let mut complaints = tempfile::tempfile()?;
+        let mut fuse = Command::new("nbdfuse");
+        fuse.arg(overlay.file()).args(["--command", "nbdkit", "--single", "--filter=cow", "nbd"]);
+        fuse.arg(format!("socket-fd={}", socket.as_raw_fd()));
+        // They outlive this command, and its terminal.
+        fuse.stdin(Stdio::null()).stdout(Stdio::null()).stderr(complaints.try_clone()?);
+        let fuse = fuse.current_dir("/").process_group(0).spawn();
+        let mut fuse = fuse.context("cannot run nbdfuse; install libnbd-bin")?;
+        while !overlay.file().exists() {
+            if fuse.try_wait()?.is_some() {
+                let mut text = String::new();
+                complaints.rewind()?;
+                complaints.read_to_string(&mut text)?;
+                bail!("cannot make the overlay: {text}");
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(overlay)
+    }
+
+    fn file(&self) -> PathBuf {
+        self.0.path().join(FILE_NAME)
+    }
+
+    /// All, or only that partition.
+    pub(crate) fn places(&self, wanted: Option<u32>) -> Result<Vec<Place>> {
+        let file = File::open(self.file())?;
+        let size_bytes = file.metadata()?.len();
+        let table = partitions::read(size_bytes, &mut |block| {
+            let mut data = vec![0; BLOCK_BYTES];
+            file.read_exact_at(&mut data, offset_of(block)).ok().map(|()| data.into())
+        });
+        let place = |Partition { number, bytes, .. }| Place { partition: Some(number), bytes };
+        let mut places = match table.context("cannot use the partition table")? {
+            Some(table) => table.partitions.into_iter().map(place).collect(),
+            None => vec![Place { partition: None, bytes: 0..size_bytes }],
+        };
+        places.retain(|it| wanted.is_none() || it.partition == wanted);
+        ensure!(!places.is_empty(), "there is no such partition");
+        Ok(places)
+    }
+
+    /// Only those that the kernel can mount beside their twin.
+    pub(crate) fn file_system(&self, place: &Place) -> Result<String> {
+        let (file, bytes) = (self.file(), &place.bytes);
+        let [offset, size] = [bytes.start, bytes.end - bytes.start].map(|it| it.to_string());
+        let probe = ["-p", "-o", "value", "-s", "TYPE", "-O", &offset, "-S", &size, text(&file)?];
+        match tool::run("blkid", probe).unwrap_or_default().as_str() {
+            kind @ ("ext2" | "ext3" | "ext4" | "xfs") => Ok(kind.to_owned()),
+            "" => bail!("{place} holds no file system; only ext4 and XFS can be read"),
+            other => bail!("{place} holds {other}; only the file systems ext4 and XFS can be read"),
+        }
+    }
+
+    /// The daemon's user and the peer can write any block, so nothing on it may run or give privileges.
+    /// And no link is followed, since a database that recovers here must not reach the live one's files.
+    pub(crate) fn mount(&self, place: &Place, point: &Path) -> Result<()> {
+        let (kind, bytes) = (self.file_system(place)?, &place.bytes);
+        let options = format!(
+            "loop,offset={},sizelimit={},nodev,nosuid,noexec,nosymfollow,noatime,{}",
+            bytes.start,
+            bytes.end - bytes.start,
+            // Or it might fill the overlay with zeros, or be one that panics at an error.
+            if kind == "xfs" { "nouuid" } else { "noinit_itable,errors=remount-ro" }
+        );
+        let (file, point) = (self.file(), std::path::absolute(point)?);
+        let driver = if kind == "xfs" { "xfs" } else { "ext4" };
+        tool::run("mount", ["-t", driver, "-o", &options, text(&file)?, text(&point)?])
+            .with_context(|| format!("cannot mount the {kind} file system in {place}"))
+            .map(drop)
+    }
+}
+
+impl Drop for Overlay {
+    fn drop(&mut self) {
+        let _it_may_have_failed = rustix::mount::unmount(self.0.path(), UnmountFlags::DETACH);
+    }
+}
+
+fn text(path: &Path) -> Result<&str> {
+    path.to_str().ok_or_else(|| anyhow!("{} is not UTF-8; use another path", path.display()))
+}
+
+/// Whether what is mounted there is on an overlay. It may be dead, so it is not looked at.
+pub(super) fn is_under(point: &Path) -> bool {
+    let device = || tool::run("findmnt", ["-n", "-o", "SOURCE", "--mountpoint", text(point)?]);
+    let file = |all: String| {
+        tool::run("losetup", ["-n", "-O", "BACK-FILE", all.lines().last().unwrap_or("-")])
+    };
+    device().and_then(file).is_ok_and(|file| file.contains(FILE_NAME))
+}

@@ -1,0 +1,188 @@
+//! `mount`, `diff --files` and `settle`, and what a copy costs while it waits for them.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+use twinvol_rig::{Node, PATIENCE, Pair, Side, run, tied_command};
+
+use crate::support::*;
+
+/// The volume, mounted on that node.
+struct Live {
+    point: MountPoint,
+    _volume: FuseFile,
+}
+
+impl Live {
+    fn new(node: &Node, mkfs: Option<&str>) -> Live {
+        let (volume, point) = (FuseFile::new(&[&node.uri().to_string()]), MountPoint::new());
+        mkfs.inspect(|mkfs| drop(tool(mkfs, &["-q", text(&volume.path())])));
+        let is_xfs = tool("blkid", &["-p", text(&volume.path())]).contains(r#""xfs""#);
+        let options = if is_xfs && mkfs.is_none() { "loop,nouuid" } else { "loop" };
+        tool("mount", &["-o", options, text(&volume.path()), text(&point.0)]);
+        Live { point, _volume: volume }
+    }
+
+    /// What it does to names and inodes stays in the journal.
+    fn run(&self, script: &str) {
+        tool("bash", &["-ec", &format!("cd \"$0\"; {script}; sync -f ."), text(&self.point.0)]);
+    }
+}
+
+fn changes(side: &Value) -> Vec<String> {
+    let line = |it: &Value| {
+        let both = if it["both"] == true { "*" } else { "" };
+        format!("{both}{} {}", it["change"].as_str().unwrap(), it["path"].as_str().unwrap())
+    };
+    side["files"].as_array().unwrap().iter().map(line).collect()
+}
+
+fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
+    let pair = depot().cuttable().size_bytes(320 * MIB).start();
+    let a = Live::new(&pair.a, Some(mkfs));
+    a.run("mkdir d; for f in same sales of-a of-b d/gone old mode; do echo base >$f; done; touch d/empty; sleep 0.02; touch last");
+    pair.a.run("snapshot", &["mon"]).ok();
+    pair.separate();
+    let b = Live::new(&pair.b, None);
+    a.run("echo a >>sales; echo a >>of-a; mv old new; chmod 600 mode; touch d/blank");
+    b.run(r"echo b >>sales; echo b >>of-b; rm d/gone d/empty; echo b >$'\e[2J\n\xff'");
+    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "/of-a");
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+
+    for node in pair.nodes() {
+        let sides = &node.run("diff", &["--files", "--json"]).json()["sides"];
+        assert_eq!(
+            changes(&sides[0]),
+            ["added /d/blank", "touched /mode", "renamed /new", "written /of-a", "*written /sales"]
+        );
+        assert_eq!(
+            changes(&sides[1]),
+            [
+                "added /\x1b[2J\n\u{fffd}",
+                "removed /d/empty",
+                "removed /d/gone",
+                "written /of-b",
+                "*written /sales"
+            ]
+        );
+        assert_eq!(sides[1]["files"][0]["path_hex"], "2f1b5b324a0aff");
+    }
+    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), r"added    /\u{1b}[2j\n\xff");
+
+    let case = MountPoint::new();
+    let look = |node: &Node, name: &str| {
+        node.run("mount", &[name, text(&case.0)]).ok();
+        assert_mentions(
+            &node.run("mount", &[name, text(&case.0)]).refused(),
+            "not an empty directory",
+        );
+        let sales = fs::read_to_string(case.0.join("sales")).unwrap();
+        fs::write(case.0.join("sales"), "scribbled").unwrap();
+        node.run("unmount", &[text(&case.0)]).ok();
+        sales
+    };
+    assert_eq!([look(&pair.a, "b"), look(&pair.b, "a")], ["base\nb\n", "base\na\n"]);
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    assert_eq!(look(&pair.b, "mon"), "base\n");
+    assert_eq!(look(&pair.a, "b"), "base\nb\n");
+    assert_eq!(look(&pair.b, copy_id(&copy_of(&pair.b, "b"))), "base\nb\n");
+    assert_mentions(&pair.a.run("mount", &["c", text(&case.0)]).refused(), "is called \"c\"");
+    assert_mentions(
+        &run(tied_command(BINARY).arg("unmount").arg(&a.point.0)).refused(),
+        "mounted nothing",
+    );
+}
+
+#[test]
+fn each_sides_files_in_ext4_are_named_and_can_be_read_beside_the_live_mount() {
+    each_sides_files_are_named_and_can_be_read("mkfs.ext4");
+}
+
+#[test]
+fn each_sides_files_in_xfs_are_named_and_can_be_read_beside_the_live_mount() {
+    each_sides_files_are_named_and_can_be_read("mkfs.xfs");
+}
+
+fn diverge(pair: &Pair) {
+    pair.separate();
+    Record::written(&pair.a, 1..2);
+    Record::written(&pair.b, 1..2);
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+}
+
+fn resolve_for_a(pair: &Pair) -> String {
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    pair.wait_for("connected");
+    copy_id(&copy_of(&pair.a, "b")).to_owned()
+}
+
+#[test]
+fn a_volume_without_a_file_system_has_no_files_to_name_or_mount() {
+    let pair = depot().cuttable().start();
+    diverge(&pair);
+    let case = pair.scratch().join("case");
+    assert_mentions(&pair.a.run("diff", &["--files"]).refused(), "holds no file system");
+    assert_mentions(&pair.a.run("mount", &["b", text(&case)]).refused(), "holds no file system");
+    assert!(!case.exists());
+}
+
+#[test]
+fn a_copy_is_unsettled_and_outlasts_a_bulk_release_until_both_nodes_have_its_evidence() {
+    const SHA256: &str = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    diverge_by_turns(&pair, 1..2, 1..2);
+    let (id, evidence) = (resolve_for_a(&pair), pair.scratch().join("missing.csv"));
+    let condition = || fleet.json(&["status"]).1["pairs"][0]["condition"].clone();
+    let release = || fleet.json(&["release", "york", "--yes"]).1[0]["outcome"].clone();
+    let settle =
+        |id: &str, evidence: &Path| pair.a.run("settle", &[id, "--evidence", text(evidence)]);
+    assert_mentions(&settle(&id, &evidence).refused(), "cannot read the evidence");
+    fs::write(&evidence, "abc").unwrap();
+    assert_mentions(&settle("0badc0de", &evidence).refused(), "no such");
+    assert_eq!([condition(), release()], ["unsettled", "skipped"]);
+
+    pair.b.stop();
+    assert_mentions(&settle(&id, &evidence).ok(), SHA256);
+    pair.a.kill();
+    pair.start();
+    for node in pair.nodes() {
+        let is_logged = |it: &Value| it["copies"][0]["settled"]["evidence"]["sha256"] == SHA256;
+        node.wait_until("the copy is settled", PATIENCE, is_logged);
+        twinvol_rig::wait_until("it is logged once", || {
+            node.run("audit", &[]).ok().matches(SHA256).count() == 1
+        });
+    }
+    assert_eq!([condition(), release()], ["connected", "done"]);
+}
+
+#[test]
+fn a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown() {
+    const BLOCKS: u64 = 64 * MIB / BLOCK;
+    let disk = Mount::small(300 * MIB);
+    let pair = depot().cuttable().size_bytes(BLOCKS * BLOCK).dir(Side::A, disk.join("a")).start();
+    let warning = |node: &Node| {
+        let status = node.status();
+        let mut findings = status["findings"].as_array().unwrap().iter();
+        findings.find(|it| it["id"] == "COPY_OUTGROWS_DISK").map(|it| it["message"].to_string())
+    };
+    Record::written(&pair.a, 0..BLOCKS);
+    diverge(&pair);
+    let id = resolve_for_a(&pair);
+    assert_eq!(warning(&pair.a), None);
+
+    let room = pair.a.status()["space"]["room_bytes"].as_u64().unwrap();
+    tool("fallocate", &["-l", &(room - 60 * MIB).to_string(), text(&disk.join("other"))]);
+    assert_mentions(&warning(&pair.a).unwrap(), "export --copy");
+    Record::written(&pair.a, 0..8 * MIB / BLOCK);
+    assert_mentions(&warning(&pair.a).unwrap(), "at the rate so far");
+    let pinned = pair.a.status()["copy_pinned_bytes"][&id].as_u64().unwrap();
+    assert!((8 * MIB..9 * MIB).contains(&pinned), "{pinned}");
+    assert_mentions(&pair.a.run("copies", &[]).ok(), "pins 8");
+    assert_eq!(pair.a.state(), "connected");
+    pair.a.run("release", &[&id, "--yes"]).ok();
+    assert_eq!(warning(&pair.a), None);
+}
