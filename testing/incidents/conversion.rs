@@ -71,8 +71,10 @@ fn the_clean_stop_of_an_older_store_still_counts_after_a_conversion_that_found_n
 
     // What that commit would have written, had these been the files on which it stopped.
     let found = |name: &str| node.settings.dir.join(name).metadata().unwrap();
-    let birth =
-        |name| found(name).created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos();
+    let birth = |name| {
+        let since = found(name).created().unwrap().duration_since(UNIX_EPOCH).unwrap();
+        u64::try_from(since.as_nanos()).unwrap() ^ found(name).ino().rotate_left(32)
+    };
     let path = node.settings.dir.join("stopped");
     let home = fs::read_to_string(&path).unwrap().lines().next().unwrap().to_owned();
     let mut note = format!("{home}\n{}\n{}\n", birth("stopped"), birth("data/stopped"));
