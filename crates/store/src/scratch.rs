@@ -43,9 +43,9 @@ impl Disk for Over<'_> {
                 return Ok(found.into());
             }
             Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
-                let blocks = parts
-                    .iter()
-                    .flat_map(|part| part.chunks(BLOCK_BYTES).map(|it| part.slice_ref(it)));
+                // A page's own buffer is up to three times its size.
+                let blocks =
+                    parts.iter().flat_map(|it| it.chunks(BLOCK_BYTES)).map(Bytes::copy_from_slice);
                 self.0.0.extend((offset..).step_by(BLOCK_BYTES).map(|at| (file, at)).zip(blocks));
             }
             Op::Sync { .. } | Op::Reserve { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
