@@ -71,17 +71,17 @@ impl Requests {
     }
 }
 
-/// The store's syncs, which tell a slow disk from a slow link.
+/// The store's syncs and commits, which tell a slow disk from a slow link.
 #[derive(Default)]
 pub struct Syncs {
-    /// Two or three at most.
+    /// A few at most.
     under_way: Vec<(OpId, Duration)>,
     pub took: Histogram,
 }
 
 impl Syncs {
     pub fn began(&mut self, now: Duration, id: OpId, op: &Op) {
-        if let Op::Sync { .. } = op {
+        if let Op::Sync { .. } | Op::WriteDurably { .. } = op {
             self.under_way.push((id, now));
         }
     }
