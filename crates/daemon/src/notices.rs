@@ -50,6 +50,12 @@ pub(super) fn describe(notice: &Notice) -> String {
             "put back {commits} commit(s) from the memo: this node stopped while writing them, or its \
              data disk has gone back; nothing was lost"
         ),
+        Notice::MetadataDamaged { blocks: 0, mended } => {
+            format!("{mended} damaged block(s) of metadata have been rewritten; nothing was lost")
+        }
+        Notice::MetadataDamaged { blocks, mended: 0 } => {
+            format!("WARNING: {blocks} block(s) of the store's metadata are damaged; check the disk")
+        }
         Notice::MetadataDamaged { blocks, mended } => format!(
             "WARNING: {blocks} block(s) of the store's metadata were damaged, and {mended} have been \
              rewritten; nothing was lost, but check the disk"

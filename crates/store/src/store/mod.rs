@@ -124,6 +124,11 @@ impl Store {
         &self.flaws
     }
 
+    /// How many blocks of metadata have been found damaged since the last call, and how many mended.
+    pub fn take_metadata_flaws(&mut self) -> [u64; 2] {
+        [&mut self.flaws.damaged_metadata, &mut self.flaws.mended_metadata].map(std::mem::take)
+    }
+
     /// Includes what is logged but not yet durable.
     pub fn contents(&self) -> &Contents {
         &self.contents
