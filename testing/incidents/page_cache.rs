@@ -11,20 +11,21 @@ use twinvol_store::disk::{Disk, File, Op, OpId};
 
 use crate::support::*;
 
-const SYNC: Op = Op::Sync { file: File::Blocks };
+/// No other file is ever synced twice at a time.
+const SYNC: Op = Op::Sync { file: File::Log };
 
 fn cached(files: Files) -> Files {
-    fcntl_setfl(files.get(File::Blocks), OFlags::empty()).unwrap();
+    fcntl_setfl(files.get(File::Log), OFlags::empty()).unwrap();
     files
 }
 
 /// The disk has a block of ones, and the cache has twos there, which the disk will refuse.
 fn with_a_doomed_page(disk: &FaultyDisk) -> Files {
     let write =
-        |byte| Op::Write { file: File::Blocks, offset: 0, parts: vec![vec![byte; 4096].into()] };
+        |byte| Op::Write { file: File::Log, offset: 0, parts: vec![vec![byte; 4096].into()] };
     let mut files = cached(Files::create(&disk.join("")).unwrap());
     files.run(write(1)).unwrap();
-    files.get(File::Blocks).sync_all().unwrap();
+    files.get(File::Log).sync_all().unwrap();
     disk.fail();
     files.run(write(2)).unwrap();
     files
@@ -57,6 +58,6 @@ fn a_restart_after_a_failed_sync_reads_the_disk_and_not_the_lost_page() {
     with_a_doomed_page(&disk).run(SYNC).unwrap_err();
     disk.drop_cache();
     let mut files = cached(Files::open(&disk.join(""), false).unwrap());
-    let block = files.run(Op::Read { file: File::Blocks, offset: 0, bytes: 4096 }).unwrap();
+    let block = files.run(Op::Read { file: File::Log, offset: 0, bytes: 4096 }).unwrap();
     assert_eq!(block[0], 1);
 }
