@@ -312,6 +312,11 @@ fn end_on_a_hung(file: &str) {
     let record = Record::written(&pair.a, 0..10);
     pair.wait_for("connected");
     let client = pair.a.client();
+    // Or the disk would hold the closing of the stamp, and no write of the memo would begin.
+    let is_open =
+        || fs::read_to_string(disk.join("memo-stamp")).is_ok_and(|it| it.contains("open"));
+    wait_for_rest(&pair.a);
+    wait_until("the stamp is closed", || !is_open());
     let frozen = Frozen::new(&disk);
     pair.b.stop();
     let mut writer = pair.a.client();
