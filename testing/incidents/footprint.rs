@@ -3,6 +3,7 @@
 use twinvol_rig::{Node, PATIENCE, Pair, within};
 
 use crate::support::*;
+use crate::sweeping::with_short_logs;
 
 const IDLE_BYTES: u64 = 32 * MIB;
 
@@ -26,7 +27,8 @@ fn flap(pair: &Pair, record: &mut Record) {
 #[test]
 fn flapping_does_not_grow_the_status_the_files_or_memory() {
     const FLAPS: usize = 20;
-    let pair = depot().size_bytes(4 * TIB).cuttable().config("link_timeout = '250ms'").start();
+    let (_disks, pair) =
+        with_short_logs(depot().size_bytes(4 * TIB).cuttable().config("link_timeout = '250ms'"));
     let mut record = Record::default();
     (0..FLAPS).for_each(|_| flap(&pair, &mut record));
     let before = pair.nodes().map(|node| (node.disk_bytes(), node.usage().rss_bytes));

@@ -219,11 +219,12 @@ fn a_target_with_no_room_for_a_replica_keeps_its_volume_until_an_operator_emptie
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
     let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    disk.fill_but_for(104 * MIB);
     let old = Record::written(&pair.a, 0..20_000);
     pair.separate();
-    disk.fill();
     let mut record = old.clone();
     record.write(&pair.a, 0..20_000);
+    sweep(&pair.a);
     pair.link().heal();
     wait_for_problem(&pair.b, "twinvol empty");
     wait_for_problem(&pair.a, "full");
@@ -253,20 +254,24 @@ fn a_target_with_no_room_for_a_replica_keeps_its_volume_until_an_operator_emptie
 #[test]
 fn a_volume_is_emptied_only_if_the_other_then_fits() {
     wait_for_turn();
-    let disk = Mount::small(70 * MIB);
+    let disk = Mount::small(128 * MIB);
     let pair = with_data_in(depot().cuttable(), Side::B, &disk.join("data"));
+    disk.fill_but_for(36 * MIB);
     Record::written(&pair.a, 0..7000);
     pair.separate();
-    let mut record = Record::written(&pair.a, 0..11_500);
+    let record = Record::written(&pair.a, 0..11_500);
+    sweep(&pair.a);
     pair.link().heal();
     wait_for_problem(&pair.b, "twinvol empty");
     pair.b.wait_until("it is a guest", PATIENCE, |it| it["serving_through_peer"] == true);
-    // The largest volume for which it goes ahead, to within half a MiB.
-    let mut end = 11_500;
+    // The smallest disk on which it goes ahead, to within half a MiB.
+    assert_mentions(&pair.b.run("empty", &["--yes"]).refused(), "would not fit");
+    let mut added = 0;
     while !within(Duration::from_millis(300), || pair.b.run("empty", &["--yes"]).succeeded()) {
-        assert!(end > 7000, "it is refused even for as much as it holds now");
-        record.trim(&pair.a, end - 128..end);
-        end -= 128;
+        assert!(added < 24 * MIB, "it is refused even with room to spare");
+        tool("truncate", &["--size=-512KiB", text(&disk.join("ballast"))]);
+        tool("sync", &["--file-system", text(&disk.join(""))]);
+        added += MIB / 2;
     }
     pair.assert_level(&record);
 }
@@ -277,6 +282,7 @@ fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
     let disk = Mount::small(512 * MIB);
     let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
     pair.separate();
+    disk.fill_but_for(56 * MIB);
     let mut on_a = Record::written(&pair.a, 0..10_000);
     let on_b = Record::written(&pair.b, 0..10_000);
     disk.fill();
@@ -323,10 +329,18 @@ fn dig_holes(data: &Path) {
     }
 }
 
-fn wait_until_reserved(data: &Path) {
-    wait_until("the files have no holes", || {
-        let mut files = std::fs::read_dir(data).unwrap().map(|it| it.unwrap().metadata().unwrap());
-        files.all(|file| !file.is_file() || file.blocks() * 512 >= file.len())
+/// The store itself punches out what it has no use for: all but so much of `blocks`, and 8 MiB of log.
+fn wait_until_reserved(data: &Path, slot_bytes: u64) {
+    wait_until("the files have no other holes", || {
+        store_files().all(|name| {
+            let file = data.join(name).metadata().unwrap();
+            let needed = match name {
+                "blocks" => slot_bytes,
+                "log" => 8 * MIB,
+                _ => file.len(),
+            };
+            file.blocks() * 512 >= needed
+        })
     });
 }
 
@@ -343,7 +357,7 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
     std::fs::remove_file(disk.join("little")).unwrap();
     pair.a.start();
     disk.make_room();
-    wait_until_reserved(&disk.join("data"));
+    wait_until_reserved(&disk.join("data"), 4000 * BLOCK);
 
     pair.b.start();
     pair.wait_for("connected");

@@ -1,7 +1,5 @@
 //! Room goes to sales first: a link that heals costs none that a cut would have allowed.
 
-use std::fs;
-
 use twinvol_rig::{PATIENCE, Pair, Side};
 
 use crate::failed_disk::with_data_in;
@@ -17,14 +15,6 @@ fn far_apart(disk: &Mount) -> (Pair, Record) {
     pair.separate();
     let on_a = Record::written(&pair.a, 0..20_480);
     (pair, on_a)
-}
-
-fn fill_but_for(disk: &Mount, room: u64) {
-    let placeholder = disk.join("placeholder");
-    tool("fallocate", &["--length", &room.to_string(), text(&placeholder)]);
-    disk.fill();
-    fs::remove_file(placeholder).unwrap();
-    tool("sync", &["--file-system", text(&disk.join(""))]);
 }
 
 #[track_caller]
@@ -51,7 +41,7 @@ fn a_replica_that_does_not_fit_leaves_the_room_to_sales() {
     let disk = Mount::small(512 * MIB);
     let (pair, on_a) = far_apart(&disk);
     let mut on_b = Record::written(&pair.b, [0]);
-    fill_but_for(&disk, ROOM);
+    disk.fill_but_for(ROOM);
     pair.link().heal();
     assert_critical(&pair.b, "DISK_FULL");
     assert_every_sale_is_made(&pair, &mut on_b);
@@ -63,7 +53,7 @@ fn nor_does_one_take_the_room_of_a_node_that_is_behind_and_then_cut_off_again() 
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
     let (pair, on_a) = far_apart(&disk);
-    fill_but_for(&disk, ROOM);
+    disk.fill_but_for(ROOM);
     pair.link().heal();
     assert_critical(&pair.b, "DISK_FULL");
     pair.link().cut();
@@ -79,9 +69,12 @@ fn a_replica_that_did_fit_is_given_up_before_a_sale_fails() {
     let disk = Mount::small(512 * MIB);
     let (pair, on_a) = far_apart(&disk);
     let mut on_b = Record::written(&pair.b, [0]);
+    disk.fill_but_for(100 * MIB);
     pair.link().heal();
     pair.wait_for_replicas();
     disk.fill();
+    // These take the room inside the files.
+    on_b.write(&pair.b, SALES.end..SALES.end + 6144);
     assert_every_sale_is_made(&pair, &mut on_b);
     pair.a.wait_until("a knows that its writes are on one disk", PATIENCE / 6, |status| {
         status["unmirrored_blocks"].as_u64() >= Some(20_480)

@@ -3,6 +3,7 @@
 use twinvol_rig::{Node, wait_until};
 
 use crate::support::*;
+use crate::sweeping::with_short_logs;
 
 #[test]
 fn a_fresh_4_tib_volume_is_all_zeros_and_costs_almost_nothing() {
@@ -20,7 +21,7 @@ fn a_fresh_4_tib_volume_is_all_zeros_and_costs_almost_nothing() {
 
 #[test]
 fn overwriting_for_ever_does_not_grow_the_files() {
-    let pair = depot().start();
+    let (_disks, pair) = with_short_logs(depot());
     let mut record = Record::default();
     let mut overwrite_256_mib = || {
         (0..64).for_each(|_| record.write(&pair.a, 0..1024));
@@ -29,7 +30,7 @@ fn overwriting_for_ever_does_not_grow_the_files() {
     let before = overwrite_256_mib();
     let after = overwrite_256_mib();
     for (before, after) in before.into_iter().zip(after) {
-        assert!(after <= before + MIB && after < 128 * MIB, "from {before} to {after} bytes");
+        assert!(after <= before + MIB && after < 48 * MIB, "from {before} to {after} bytes");
     }
     pair.assert_level(&record);
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use twinvol_rig::nbd::errno;
-use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until, within};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side, wait_until, within};
 
 use crate::failed_disk::with_data_in;
 use crate::support::*;
@@ -18,6 +18,13 @@ pub(crate) fn with_a_short_log(side: Side) -> (Mount, Pair) {
     let disk = Mount::small(64 * MIB);
     let pair = with_data_in(depot().config("peer_search = '100ms'"), side, &disk.join("data"));
     (disk, pair)
+}
+
+/// The same for both nodes. A log on a large disk grows and shrinks with the load.
+pub(crate) fn with_short_logs(depot: Builder) -> ([Mount; 2], Pair) {
+    let disks = Side::BOTH.map(|_| Mount::small(64 * MIB));
+    let pair = depot.dir(Side::A, disks[0].join("a")).dir(Side::B, disks[1].join("b")).start();
+    (disks, pair)
 }
 
 /// Whatever it answers must be right, for each block, and it must not crash.
@@ -120,7 +127,7 @@ fn a_page_is_mended_after(start: impl Fn(&Pair, &Record)) {
     let (_disk, pair) = with_a_short_log(Side::A);
     let record = with_a_damaged_map(&pair, &[1]);
     start(&pair, &record);
-    wait_until("it is mended", || pair.a.log().contains("1 block(s) of the store's metadata"));
+    wait_until("it is mended", || pair.a.log().contains("have been rewritten"));
     assert_mentions(&pair.a.status()["findings"].to_string(), "damage_seen");
     wait_for_rest(&pair.a);
     pair.a.kill();

@@ -165,6 +165,15 @@ impl Mount {
             .refused();
     }
 
+    /// A store's log takes what it finds during a burst, and later gives that back as room.
+    pub(crate) fn fill_but_for(&self, bytes: u64) {
+        let placeholder = self.join("placeholder");
+        tool("fallocate", &["--length", &bytes.to_string(), text(&placeholder)]);
+        self.fill();
+        fs::remove_file(placeholder).unwrap();
+        tool("sync", &["--file-system", text(self.mount_point.path())]);
+    }
+
     /// Written, since a full XFS reserves nothing of what it is asked for. It adds to what it has.
     pub(crate) fn fill_by_writing(&self) {
         let ballast = format!("of={}", text(&self.join("ballast")));
