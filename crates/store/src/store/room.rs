@@ -8,7 +8,7 @@ use crate::io::Writer;
 use crate::log::layout::{HEAD_BLOCKS, ZONES_AHEAD};
 use crate::space::needs::{self, Need, POOLS};
 use crate::sweep::pace::LogSize;
-use crate::{BLOCK_BYTES, Room, offset_of};
+use crate::{BLOCK_BYTES, Room};
 
 /// 16 MiB: with this much waiting for the disk, taking more would only lengthen the queue.
 const MAX_UNWRITTEN_BLOCKS: usize = 4096;
@@ -140,8 +140,10 @@ impl Store {
     /// What the files have room for without growing, if the log is no longer than it must be.
     pub fn spare_bytes(&self) -> u64 {
         let slots = self.contents.free.slots().saturating_sub(self.contents.recent.counts.puts);
-        let log = self.log_size().reserved.saturating_sub(self.tuning.paging.min_log_blocks);
-        (slots + log) * BLOCK_BYTES as u64
+        let (paging, slack) = (&self.tuning.paging, self.slack_zones() + 1);
+        let kept =
+            paging.min_log_blocks.max(paging.record_reserve_blocks + slack * self.zone_blocks());
+        (slots + self.log_size().reserved.saturating_sub(kept)) * BLOCK_BYTES as u64
     }
 
     /// The file system has so much left. The log takes no more than a fifth of that to absorb a burst,
@@ -155,12 +157,6 @@ impl Store {
     /// disk. They grow only in whole steps, and the map and the checkpoints take their share.
     pub fn could_hold(&self, bytes: u64, available_bytes: u64) -> bool {
         self.tuning.could_hold(bytes, available_bytes, self.used_bytes() + self.spare_bytes())
-    }
-
-    /// What of the length of `blocks` holds no data and is not kept for any: the superblocks, and holes.
-    pub fn overhead_bytes(&self) -> u64 {
-        let reserved = &self.contents.reserved[File::Blocks];
-        reserved.last().map_or(0, |last| offset_of(last + 1) - reserved.len() * BLOCK_BYTES as u64)
     }
 
     /// Whether zones are worth an append to the journal.
@@ -216,6 +212,16 @@ impl Store {
             self.space.is_tight() && (self.demand.is_short || !self.is_making_room());
     }
 
+    /// Each growth and each release takes two commits, which must not call for another in turn.
+    fn least_step_zones(&self) -> u64 {
+        (8 * HEAD_BLOCKS).div_ceil(self.zone_blocks())
+    }
+
+    /// What the log keeps beyond its need, even on a full disk.
+    fn slack_zones(&self) -> u64 {
+        ZONES_AHEAD + self.least_step_zones()
+    }
+
     fn zones_needed(&self, blocks: u64, log: LogSize, is_making_room: bool) -> Need {
         let (pace, available) = (&self.sweep.pace, self.space.available(File::Log));
         let ahead = log.unused - available * self.zone_blocks();
@@ -229,9 +235,8 @@ impl Store {
         let allowed = available + below_limit.div_ceil(self.zone_blocks());
         let is_sweeps_turn = is_making_room && !self.space.is_tight() && !self.demand.lacks_zones;
         let least = if is_sweeps_turn { zones(needed).min(allowed) } else { zones(needed) };
-        // Each growth and each release takes two commits, which must not call for another in turn.
-        let least_step = (8 * HEAD_BLOCKS).div_ceil(self.zone_blocks());
-        let (min_log, slack) = (self.tuning.paging.min_log_blocks, ZONES_AHEAD + 2 * HEAD_BLOCKS);
+        let least_step = self.least_step_zones();
+        let (min_log, slack) = (self.tuning.paging.min_log_blocks, self.slack_zones());
         let leaving = |length| {
             available.saturating_sub(log.reserved.saturating_sub(length) / self.zone_blocks())
         };
