@@ -196,6 +196,12 @@ impl Line {
     }
 }
 
+/// Inlined, it would only push the caller's calls further down.
+#[inline(never)]
+fn touch_stack() {
+    std::hint::black_box([0_u8; 16 << 10]);
+}
+
 impl Tools {
     /// Only a thread with the files' table of descriptors may call this.
     fn add_thread(self: Arc<Self>, first: impl FnOnce() + Send + 'static) -> io::Result<()> {
@@ -210,7 +216,7 @@ impl Tools {
 
     fn work(self: Arc<Self>) {
         // All that it needs from the kernel, its stack included, it takes now.
-        std::hint::black_box([0_u8; 16 << 10]);
+        touch_stack();
         let open = || (self.batching == Batching::Ring).then(Ring::open)?.ok();
         let mut ring = open();
         while let Some((line, batch)) = self.next_batch() {
