@@ -419,23 +419,24 @@ fn a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_
 }
 
 /// The files of a stopped node become what `cp` makes of them: on btrfs, `NOCOW` only if the disk's root is.
-fn stop_and_copy_data(disk: &Mount, pair: &Pair) {
+fn stop_and_copy_data(disk: &Mount, pair: &Pair, holes: &str) {
     pair.a.stop();
     let (data, old) = (disk.join("data"), disk.join("old"));
     std::fs::rename(&data, &old).unwrap();
-    tool("cp", &["-a", "--reflink=never", text(&old), text(&data)]);
+    tool("cp", &["-a", "--reflink=never", holes, text(&old), text(&data)]);
     std::fs::remove_dir_all(old).unwrap();
 }
 
 fn copy_data(disk: &Mount, pair: &Pair) {
-    stop_and_copy_data(disk, pair);
+    stop_and_copy_data(disk, pair, "--sparse=auto");
     pair.start();
     pair.wait_for("connected");
 }
 
 /// So the start has to leave the files as they are. Removing `other` makes room.
 fn copy_data_without_room_for_another(disk: &Mount, pair: &Pair) {
-    stop_and_copy_data(disk, pair);
+    // Or reserving its holes again would take the rest of the disk.
+    stop_and_copy_data(disk, pair, "--sparse=never");
     tool("btrfs", &["filesystem", "sync", text(&disk.join(""))]);
     let free = rustix::fs::statvfs(disk.join("data")).map(|it| it.f_bavail * it.f_frsize).unwrap();
     let left = std::fs::metadata(disk.join("data/blocks")).unwrap().len();
@@ -594,6 +595,21 @@ fn the_nodes_own_copy_has_its_time_set_after_the_rename() {
     while !events.next().unwrap().events().contains(ReadFlags::MOVED_TO) {}
     let next = events.next().unwrap();
     assert_eq!(next.file_name(), Some(c"blocks"), "its time is not set after its rename");
+}
+
+#[test]
+fn the_nodes_own_copy_keeps_the_holes_and_the_reserve_of_its_files() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = stopped_before_its_own_copy(&disk);
+    // As if more than the disk holds had been trimmed.
+    let blocks = disk.join("data/blocks");
+    tool("fallocate", &["--offset=1GiB", "--length=4MiB", text(&blocks)]);
+    let sizes = || blocks.metadata().map(|it| (it.len(), it.blocks())).unwrap();
+    let before = sizes();
+    pair.a.start();
+    wait_for_reserve(&pair.a, true);
+    assert_eq!(sizes(), before);
 }
 
 #[test]
