@@ -72,7 +72,8 @@ fn serve(tls: TlsPolicy, mut bytes: &[u8], piece: usize) -> Vec<u8> {
         description: name.into(),
         size_bytes: SIZE,
         read_only,
-        multi_conn: true, dirty_bitmaps: Vec::new(),
+        multi_conn: true,
+        dirty_bitmaps: Vec::new(),
     });
     let (mut connection, mut input) = (Connection::new(tls), BytesMut::new());
     let mut is_private = tls == TlsPolicy::Off;

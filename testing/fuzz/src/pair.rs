@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinvol_admin::report::Report;
+use twinvol_admin::report::{AuditReport, Damage, summary};
 use twinvol_mirror::{
     Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node,
     OpenError, Opened, Request, Resolution,
@@ -65,7 +65,13 @@ fn config() -> Config {
     let peer_search = Duration::from_millis(100);
     // Messages wait in the link while time passes.
     let patience = Duration::ZERO;
-    Config { peer_search, patience, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::default() }
+    Config {
+        peer_search,
+        patience,
+        resync_batch_blocks: 2,
+        store: Tuning::tiny(),
+        ..Config::default()
+    }
 }
 
 pub(crate) fn new_disk(side: usize, seed: u64) -> MemoryDisk {
@@ -257,32 +263,16 @@ impl Pair {
     pub(crate) fn show_status(&self) {
         let key = format!("ed25519:{:064}", 0);
         for node in &self.nodes {
-            twinvol_admin::report::summary::render(&Report {
-                status: node.status(),
-                version: String::new(),
-                spare_bytes: 0,
-                key: key.parse().unwrap(),
-                trusted_keys: Default::default(),
-                uri: String::new(),
-                read_only_uri: String::new(),
-                backup_uri: String::new(),
-                dial_error: None,
-                paths: Vec::new(),
-                resync_bytes_per_second: Some(1),
-                copies: Vec::new(),
-                health: Default::default(),
-                findings: Vec::new(),
-                state_since_unix_seconds: None,
-                space: None,
-                had_volume: true,
-                copy_ages_seconds: Default::default(),
-                memo_shares_disk: false,
-                damage: Default::default(),
-                audit: Default::default(),
-                requests: Default::default(),
-                syncs: Default::default(),
-                service: Default::default(),
+            // Only what every release has had, so that a new field needs nothing here.
+            let mut report = serde_json::json!({
+                "version": "", "key": key, "trusted_keys": [], "uri": "", "read_only_uri": "",
+                "resync_bytes_per_second": 1, "copies": [], "copy_ages_seconds": {}, "health": "ok",
+                "findings": [], "had_volume": true, "memo_shares_disk": false,
+                "damage": Damage::default(), "audit": AuditReport::default(),
             });
+            let mut status = serde_json::to_value(node.status()).unwrap();
+            report.as_object_mut().unwrap().append(status.as_object_mut().unwrap());
+            summary::render(&serde_json::from_value(report).unwrap());
             node.copies()
                 .iter()
                 .for_each(|copy| _ = twinvol_host::units::blocks(copy.changed_blocks));
