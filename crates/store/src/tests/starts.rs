@@ -120,3 +120,40 @@ fn carried_commits_are_put_back_through_a_power_loss_at_every_step() {
         assert_eq!(values, [1, 2, 3].map(Some), "after {steps} steps");
     }
 }
+
+fn spoil_log(rig: &Rig, positions: std::ops::Range<u64>) -> Chaos {
+    let mut disk = rig.disk.clone();
+    for (position, value) in positions.zip(90..) {
+        let Address { file, block } = rig.store.contents.recent.zones.address(position).unwrap();
+        overwrite(&mut disk, file, block, vec![data(value)]);
+    }
+    disk
+}
+
+#[test]
+fn a_mended_commit_is_reported_unless_a_crash_may_have_torn_it() {
+    let mut rig = Rig::new(64, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    let heads = [1, 2].map(|value| {
+        rig.write([(value, value)]);
+        rig.store.commits.durable_end.block - 3
+    });
+    for (head, reported) in heads.into_iter().zip([1, 0]) {
+        for position in [head, head + 1] {
+            let mut opened = Rig::open(spoil_log(&rig, position..position + 1), Tuning::default());
+            assert_eq!(opened.store.flaws().damaged_metadata, reported);
+            assert_eq!(opened.read(0..3), [(1, Some(1)), (2, Some(2))]);
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_commit_that_vouched_for_damaged_data_does_not_pass_for_a_torn_write() {
+    let mut rig = Rig::new(64, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    rig.write([(1, 1)]);
+    let its_data = rig.store.commits.durable_end.block - 1;
+    rig.pass(Duration::from_secs(1));
+    let mut disk = spoil_log(&rig, its_data..rig.store.commits.durable_end.block);
+    assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("commit log"))));
+}
