@@ -35,7 +35,7 @@ Slots, cells, zones and checkpoints get their space by one pair of records, `Res
 
 ## Measured
 
-One store by itself, with `examples/paged.rs` of the patch below. A forged store has its whole map, recent changes and marks, but its slots wrap round in 4 GiB.
+One store by itself, with `host/examples/paged.rs`, which the benchmark has since replaced. A forged store has its whole map, recent changes and marks, but its slots wrap round in 4 GiB.
 
 | Forged and full | Peak memory at 15,000 uniform writes/s | From a kill to the first read | Machine |
 |---|---|---|---|
@@ -60,7 +60,7 @@ The rest are single runs on that overloaded machine.
 
 ## The check
 
-`paged/tests/faults.rs` runs every record against format 6's `Contents`, on a disk that reorders, tears, rots, fills up, refuses syncs and dies. Of 9,000 seeds, with 140,000 crashes and 550,000 visits, none loses anything. With one, 1267, the store never sleeps, which is not explained yet.
+The store's `tests/faults.rs` runs every record against format 6's `Contents`, on a disk that reorders, tears, rots, fills up, refuses syncs and dies. Of 9,000 seeds, with 140,000 crashes and 550,000 visits, none loses anything. With one, 1267, the store never sleeps, which is not explained yet.
 Each of the eight rules in `rules.rs`, broken by itself, fails within 300 seeds. It found four mistakes of design:
 
 - **A replay is not the run.** Whether a write displaces an older one, or only hides it, depends on where buckets have split. So after a start a hidden write could hold a zone that had been used again, and free it a second time. A start now gives each zone to the last stretch that had it.
@@ -72,5 +72,5 @@ The simulator, with the product switched over, found one more: the store failed 
 
 ## What is left
 
-The product still runs on format 6. [A patch](../experiments/paged-store) switches it over, and lists what that lacks.
+The product runs on it, and [converts](conversion.md) older stores.
 A converted volume stays in the order in which format 6 left it, since only the record for putting it in order exists.

@@ -4,6 +4,7 @@
     cargo build --release -p twinvol -p twinvol-store --features twinvol-store/synthetic --bins --example forge
     TWINVOL=target/release/twinvol FORGE=target/release/examples/forge experiments/long-turns/run.py [GiB]
 
+The forge and the daemons must be of format 6: build them at e75a101d.
 It needs root, and for the default of 4,096 GiB about 36 GB of memory. The stores are in memory too.
 A turn is timed by the gap between two beats of the watchdog, which are due every 5 ms. The processor time
 that the loop used in a gap tells its own work from a busy machine's delays.
