@@ -13,6 +13,7 @@ mod memo_disk;
 mod memory_disk;
 mod parts;
 mod plot;
+mod power;
 mod report;
 mod setup;
 mod targets;
@@ -26,8 +27,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
 use parts::{
-    Through, Traffic, aged, cycle, full, large, peak, peers, resync, stall, steady, switch,
-    write_path,
+    Through, Traffic, aged, cycle, full, large, meeting, peak, peers, resync, stall, steady,
+    switch, write_path,
 };
 use report::Report;
 use setup::Subject;
@@ -93,6 +94,8 @@ enum Part {
     Steady(steady::Args),
     /// How fast a resync goes, idle and under load, and the filling of a new disk, against fio
     Resync(resync::Args),
+    /// What clients wait for when the link returns, at 18 and at 500 million changed blocks
+    Meeting(meeting::Args),
     /// 18 million changed blocks on one side, then on both
     Full(full::Args),
     /// Memory, restarts and meetings of a forged full volume
@@ -159,6 +162,7 @@ impl Cli {
             Part::Soak(args) => self.each("soak", |s| stall::soak::run(args, s, report)),
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
             Part::Resync(args) => self.each("resync", |s| resync::run(args, s, report)),
+            Part::Meeting(args) => self.each("meeting", |s| meeting::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
             Part::Switch(args) => self.each("switch", |s| switch::run(args, s, report)),
@@ -181,6 +185,7 @@ impl Cli {
                     Part::LivedIn(defaults()?),
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
                     Part::Resync(defaults()?),
+                    Part::Meeting(defaults()?),
                     Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),
                     Part::Switch(defaults()?),
                     Part::Stall(defaults::<stall::Args>()?.brief()),
@@ -207,7 +212,7 @@ impl Cli {
         if let (Part::Switch(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_switch(&report, &self.subjects()?[0].name);
         }
-        if let (Part::Resync(_), Ok(())) = (&self.part, &outcome) {
+        if let (Part::Resync(_) | Part::Meeting(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_resync(&report, &self.subjects()?[0].name);
         }
         if let (Part::WritePath(_), Ok(())) = (&self.part, &outcome) {

@@ -7,7 +7,7 @@ use crate::forged::FULL_SPLIT_BLOCKS;
 use crate::parts::peak::Case;
 use crate::parts::stall::soak;
 use crate::parts::write_path::{self, cost, pgbench, turns};
-use crate::parts::{aged, cycle, full, peers, resync, stall, steady, switch};
+use crate::parts::{aged, cycle, full, meeting, peers, resync, stall, steady, switch};
 use crate::report::{CORES, CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
 
 #[derive(Clone, Copy)]
@@ -164,8 +164,11 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
     render(subject, &targets)
 }
 
+/// Of the cases that were run.
 pub(crate) fn table_for_resync(report: &Report, subject: &str) -> String {
-    render(subject, &resyncs(report, subject))
+    let mut targets = resyncs(report, subject);
+    targets.retain(|target| target.found.is_some());
+    render(subject, &targets)
 }
 
 /// Of the two on the loaded resync's speed, either will do.
@@ -179,10 +182,21 @@ fn resyncs(report: &Report, subject: &str) -> Vec<Target> {
         (Fill, resync::OF_FIO, AtLeast(0.8)),
         (Crowded, resync::OF_FIO, AtLeast(0.2)),
     ];
-    Vec::from(bounds.map(|(case, measure, bound)| {
+    let rates = bounds.map(|(case, measure, bound)| {
         let found = report.find(subject, Some(case.name()), measure);
         Target::new(format!("{}: {}", case.name(), measure.name()), found, Some(bound))
-    }))
+    });
+    let meetings = [(18, 400.0), (500, 700.0)].into_iter().flat_map(|(millions, mib)| {
+        let [reads, writes] = meeting::WAITS.map(|it| (it, 100.0));
+        [(meeting::TO_FETCH, 1.0), reads, writes, (meeting::RSS, mib)].map(|(measure, most)| {
+            let rows = meeting::OCCASIONS.map(|it| [1, 2].map(|n| meeting::row(millions, n, it)));
+            let found =
+                rows.iter().flatten().filter_map(|it| report.find(subject, Some(it), measure));
+            let name = format!("worst meeting at {millions} million: {}", measure.name());
+            Target::new(name, found.reduce(|a, b| measure.worse(a, b)), Some(AtMost(most)))
+        })
+    });
+    rates.into_iter().chain(meetings).collect()
 }
 
 pub(crate) fn table_for_switch(report: &Report, subject: &str) -> String {

@@ -15,8 +15,9 @@ use twinvol_rig::{Node, PATIENCE, Side};
 
 use super::cycle::RESOLVE_MOVED;
 use super::phase;
-use crate::forged::FULL_SPLIT_BLOCKS;
+use crate::forged::{FULL_SPLIT_BLOCKS, on_both};
 use crate::load::{Action, Endpoint, Pattern, Spec, Tag, check, now, scatter};
+use crate::power::Power;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
@@ -32,7 +33,7 @@ pub(crate) const RESTART: Measure = Lower("crash to first read, no peer, s");
 pub(crate) enum Case {
     /// One side wrote: resync under load, with a crash halfway
     Resync,
-    /// Both wrote: the fetch of both replicas, and resolve, under load
+    /// Both wrote, and both crash halfway through that and through the fetch; then resolve, under load
     Diverged,
 }
 
@@ -44,6 +45,9 @@ pub(crate) struct Args {
     /// How many of them get real data. `resync` stores each twice, `diverged` four times
     #[arg(long, default_value_t = 500_000)]
     pub real: u64,
+    /// Take nodes down by power losses, on disks in memory, and not by SIGKILL
+    #[arg(long)]
+    pub power: bool,
     /// Writes a second during the resync
     #[arg(long, default_value_t = DEPOT_RATE)]
     pub rate: u32,
@@ -65,13 +69,18 @@ impl Changes {
         Changes { zeros: real.end..first + args.blocks, real, tag: Tag::fresh() }
     }
 
-    fn write(&self, node: &Node) -> Result<()> {
-        for (places, tag) in [(&self.real, self.tag), (&self.zeros, Tag::ZEROS)] {
-            let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places.clone()));
+    /// The first or the second half of them.
+    fn write(&self, node: &Node, half: usize) -> Result<()> {
+        for (&Range { start, end }, tag) in [(&self.real, self.tag), (&self.zeros, Tag::ZEROS)] {
+            let places = [start..start.midpoint(end), start.midpoint(end)..end][half].clone();
+            let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places));
             spec.action(Action::WriteTagged(tag)).run_to_end(&Endpoint::volume_of(node))?;
         }
         let (marked, wrote) = (node.count("changed_blocks"), self.zeros.end - self.real.start);
-        ensure!(marked == wrote, "{wrote} blocks were written, but {marked} are marked");
+        ensure!(
+            half == 0 || marked == wrote,
+            "{wrote} blocks were written, but {marked} are marked"
+        );
         Ok(())
     }
 
@@ -94,11 +103,14 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         let sheet = &mut report.sheet(&subject.name, title);
         sheet.key(REAL_BLOCKS, real as f64);
         sheet.key(Lower("changed blocks by write-zeroes"), (args.blocks - real) as f64);
-        let depot = subject.depot(VOLUME_BYTES, bytes_of(real * sides))?;
+        let (mut subject, bytes) = (subject.clone(), bytes_of(real * sides));
+        let power = args.power.then(|| Power::supply(&mut subject, 2 * bytes + (8 << 30)));
+        let power = power.transpose()?.unwrap_or_default();
+        let depot = subject.depot(VOLUME_BYTES, bytes)?;
         depot.pair.separate();
         match case {
-            Case::Resync => one_side_wrote(args, &depot, sheet)?,
-            Case::Diverged => both_wrote(args, &depot, sheet)?,
+            Case::Resync => one_side_wrote(args, &depot, &power, sheet)?,
+            Case::Diverged => both_wrote(args, &depot, &power, sheet)?,
         }
     }
     Ok(())
@@ -112,15 +124,14 @@ fn foreground(args: &Args) -> Spec {
     Spec::per_second(args.rate).pattern(Pattern::WorkingSet(places)).remembered()
 }
 
-fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+fn one_side_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> Result<()> {
     let (source, target, changes) = (&depot.pair.a, &depot.pair.b, Changes::new(args, 0));
     let endpoint = Endpoint::volume_of(source);
-    changes.write(source)?;
+    (0..2).try_for_each(|half| changes.write(source, half))?;
     sheet.key(RSS, depot.peak_rss_mib());
 
-    source.kill();
     let crashed_at = now();
-    source.start();
+    power.fail(&depot.pair, &[Side::A])?;
     sheet.key(Lower("crash to status, s"), (now() - crashed_at).as_secs_f64());
     check("the first read after the crash", &endpoint, changes.contents(0..1))?;
     sheet.key(RESTART, (now() - crashed_at).as_secs_f64());
@@ -136,8 +147,7 @@ fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     let missing = depot.reach_halfway(Side::B, args.blocks);
     let (killed_at, target_rss) = (now(), target.usage().peak_rss_bytes);
     thread::sleep(FOREWARNING);
-    target.kill();
-    target.start();
+    power.fail(&depot.pair, &[Side::B])?;
     depot.reach("connected", Some(&load));
     let level_at = now();
     let record = load.finish()?;
@@ -167,15 +177,26 @@ fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     Ok(())
 }
 
-fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> Result<()> {
     // The loser's first blocks, which hold real data, are the winner's last: 1% overlap.
     let winner = Changes::new(args, 0);
     let loser = Changes::new(args, args.blocks - args.blocks / 100);
     let all = 0..loser.zeros.end;
-    thread::scope(|scope| {
-        let losing = scope.spawn(|| loser.write(&depot.pair.b));
-        winner.write(&depot.pair.a).and(losing.join().expect("the loser's load ran"))
-    })?;
+    let write =
+        |half| on_both(|side| [&winner, &loser][side.index()].write(depot.pair.node(side), half));
+    write(0)?;
+    power.fail(&depot.pair, &Side::BOTH)?;
+    write(1)?;
+    let first_healed_at = now();
+    depot.pair.link().heal();
+    depot.reach("diverged", None);
+    // A replica misses both sides' blocks, and fetches the peer's first.
+    let missing = depot.reach_halfway(Side::B, 3 * args.blocks);
+    sheet.key(Higher("blocks missing just before the crash"), missing as f64);
+    let rss = depot.peak_rss_mib();
+    depot.pair.link().cut();
+    power.fail(&depot.pair, &Side::BOTH)?;
+    check("the first read", &Endpoint::volume_of(&depot.pair.a), winner.contents(0..1))?;
 
     let load = foreground(args).start(&Endpoint::volume_of(&depot.pair.a))?;
     let healed_at = now();
@@ -202,8 +223,8 @@ fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
         phase(row, window, &record, sheet);
     }
     sheet.key(RESOLVE_MOVED, mib(depot.moved_bytes() - moved));
-    sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
-    report_level(args, level_at - compared_at, sheet);
+    sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib().max(rss));
+    report_level(args, level_at - first_healed_at, sheet);
 
     let mut checked = 0;
     for node in depot.pair.nodes() {

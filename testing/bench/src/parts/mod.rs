@@ -6,6 +6,7 @@ pub(crate) mod full;
 pub(crate) mod large;
 pub(crate) mod lived_in;
 pub(crate) mod load;
+pub(crate) mod meeting;
 pub(crate) mod peak;
 pub(crate) mod peers;
 pub(crate) mod resync;

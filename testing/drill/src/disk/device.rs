@@ -14,7 +14,6 @@ use fuser::{
 use super::medium::Medium;
 use crate::content::SECTOR_BYTES;
 
-const DISK_BYTES: u64 = 8 << 30;
 /// Longer than any hang that is meant.
 const LONGEST_HANG: Duration = Duration::from_secs(180);
 
@@ -32,6 +31,7 @@ pub enum Health {
 
 #[derive(Default)]
 pub(super) struct Drive {
+    pub(super) bytes: u64,
     pub(super) medium: Medium,
     pub(super) health: Health,
     pub(super) flush_time: Duration,
@@ -93,10 +93,11 @@ impl Filesystem for Device {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let bytes = self.with(|drive| drive.bytes);
         let attributes = FileAttr {
             ino,
-            size: DISK_BYTES,
-            blocks: DISK_BYTES / 512,
+            size: bytes,
+            blocks: bytes / 512,
             atime: UNIX_EPOCH,
             mtime: UNIX_EPOCH,
             ctime: UNIX_EPOCH,

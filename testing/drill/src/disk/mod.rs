@@ -30,6 +30,7 @@ pub use file_system::FileSystem;
 use medium::Medium;
 pub use medium::{Platter, Unflushed};
 
+const DISK_BYTES: u64 = 8 << 30;
 const FILLER: &str = "filler";
 /// `data/blocks` begins with them. See `docs/architecture.md`.
 pub(crate) const SUPERBLOCKS: u64 = 2;
@@ -54,9 +55,20 @@ impl Disk {
     }
 
     pub fn with(file_system: FileSystem, mount_point: &Path, file: PathBuf) -> Result<Disk> {
+        Disk::with_size(file_system, mount_point, file, DISK_BYTES)
+    }
+
+    /// It takes memory only for what is written.
+    pub fn with_size(
+        file_system: FileSystem,
+        mount_point: &Path,
+        file: PathBuf,
+        bytes: u64,
+    ) -> Result<Disk> {
         fs::create_dir_all(mount_point)?;
         fs::write(&file, [])?;
         let device = Device::default();
+        device.with(|drive| drive.bytes = bytes);
         let session = fuser::spawn_mount(device.clone(), &file, &fuser::Config::default())
             .context("cannot mount FUSE; the drill needs root and /dev/fuse")?;
         let mount_point = mount_point.to_owned();

@@ -1,0 +1,44 @@
+//! Taking nodes down without warning: by SIGKILL on a real disk, or by a power loss on the drill's disks,
+//! which are in memory and forget what was not flushed.
+
+use std::process::Child;
+
+use anyhow::Result;
+use tempfile::TempDir;
+use twinvol_drill::disk::{Disk, FileSystem, Unflushed, make_mounts_private};
+use twinvol_rig::{PATIENCE, Pair, Side};
+
+use crate::setup::{FOREWARNING, Subject};
+
+/// It must outlive the pair.
+#[derive(Default)]
+pub(crate) struct Power(Option<([Disk; 2], TempDir, Child)>);
+
+impl Power {
+    /// Moves the subject to two disks of that size which can lose it.
+    pub(crate) fn supply(subject: &mut Subject, bytes: u64) -> Result<Power> {
+        let (keeper, mounts) = (make_mounts_private()?, tempfile::tempdir()?);
+        subject.dirs = Side::BOTH.map(|side| mounts.path().join(side.name()));
+        let [a, b] = subject
+            .dirs
+            .each_ref()
+            .map(|it| Disk::with_size(FileSystem::Ext4, it, it.with_extension("img"), bytes));
+        Ok(Power(Some(([a?, b?], mounts, keeper))))
+    }
+
+    /// Returns when they run again.
+    pub(crate) fn fail(&self, pair: &Pair, sides: &[Side]) -> Result<()> {
+        let nodes = || sides.iter().map(|&side| pair.node(side));
+        let disks = || self.0.iter().flat_map(|it| sides.iter().map(|side| &it.0[side.index()]));
+        disks().for_each(|disk| disk.hang_in_flush(0, FOREWARNING));
+        nodes().for_each(|node| node.begin_kill());
+        for disk in disks() {
+            disk.lose_power(Unflushed::SectorsKept(0.5), &mut fastrand::Rng::new());
+        }
+        nodes().for_each(|node| node.kill());
+        disks().try_for_each(Disk::power_on)?;
+        nodes().for_each(|node| node.spawn());
+        nodes().for_each(|node| _ = node.wait_until("its start", 10 * PATIENCE, |_| true));
+        Ok(())
+    }
+}
