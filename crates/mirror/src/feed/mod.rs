@@ -3,6 +3,7 @@
 //! ```text
 //! leader                                  follower
 //!   ── Marks, in slices ─────────────────►  notes what it is missing      lone writes go on
+//!   ── Open ─────────────────────────────►  its clients may write         only if they are waiting
 //!   ── Start ────────────────────────────►  its replica now has a tip
 //!   ── Write, Write ... ─────────────────►  into the replica              and the resync beside them
 //!   ◄──────────────────────── Durable ───
@@ -10,6 +11,9 @@
 //!   ◄─────────────────────── Switched ───
 //!   ── Write, Write ... ─────────────────►  into the volume               this is `connected`
 //! ```
+//!
+//! After a long cut the marks take a while. An *open* feed meanwhile carries the follower's own writes, and no
+//! others. They go into both volumes, so neither has to know what else differs.
 //!
 //! A diverged pair has a feed each way, and neither follower switches.
 //!
@@ -19,6 +23,7 @@
 //! then confirms the write. The reply waits for both memos.
 
 mod inbound;
+mod marks;
 mod outbound;
 mod syncing;
 

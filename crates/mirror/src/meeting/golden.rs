@@ -37,6 +37,7 @@ fn hello() -> Hello {
             replica: Some(tip(17)),
             replica_is_whole: false,
             used_blocks: 37,
+            replicas_base: Some(tip(5)),
         },
         memo: MemoPart {
             number: 33,

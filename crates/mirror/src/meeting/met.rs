@@ -78,6 +78,11 @@ impl Met {
         })
     }
 
+    /// See [`Versions::base_of_replicas_marks`].
+    pub(crate) fn base_of_peers_replica(&self) -> Option<&Tip> {
+        self.hello.volume.replicas_base.as_ref()
+    }
+
     /// Names the very files that hold the peer's store.
     pub(crate) fn peers_files(&self) -> (u64, Option<u64>) {
         (self.hello.identity.disk_id, self.hello.machine.moved_to)

@@ -21,6 +21,9 @@ pub(super) struct VolumePart {
     /// How many blocks with data its store has.
     #[n(4)]
     pub(super) used_blocks: u64,
+    /// See [`Versions::base_of_replicas_marks`].
+    #[n(5)]
+    pub(super) replicas_base: Option<Tip>,
 }
 
 impl VolumePart {
@@ -30,6 +33,7 @@ impl VolumePart {
             tip: versions.tip().clone(),
             replica: versions.replica_tip().cloned(),
             replica_is_whole: versions.replica_is_whole(),
+            replicas_base: versions.base_of_replicas_marks().cloned(),
             used_blocks: versions.store().used_bytes() / crate::BLOCK_BYTES as u64,
         }
     }

@@ -88,7 +88,7 @@ impl Session {
 
     /// This node's feed has yet to start, and no write or decision on either node waits for that.
     pub(crate) fn may_put_off_feed(&self) -> bool {
-        self.outbound.as_ref().is_some_and(|feed| !feed.is_mirroring())
+        self.outbound.as_ref().is_some_and(|feed| !feed.is_open())
             && self.met.ours.wrote.is_some()
             && !self.has_decision()
             && !self.peers_pulse.is_some_and(|pulse| pulse.wants_feed)

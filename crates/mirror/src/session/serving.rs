@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::state::Session;
 use crate::api::{Asker, ClientInfo, CommandId, Denial};
+use crate::feed::Inbound;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::{FollowersHold, followers_hold};
@@ -19,13 +20,13 @@ impl Session {
 
     /// This node's writes would go to the peer's disk only.
     pub(crate) fn is_guest(&self) -> bool {
-        self.follows() && !self.is_mirroring()
+        self.follows() && !self.inbound.as_ref().is_some_and(Inbound::is_open)
     }
 
-    /// A follower waits for the start, so that its own volume takes its clients' writes too. One
+    /// A follower waits for the feed to open, so that its own volume takes its clients' writes too. One
     /// that serves nothing alone anyway has no reason to.
     pub(crate) fn holds_clients(&self, versions: &Versions) -> bool {
-        self.follows() && !self.has_started() && !versions.is_outdated() && !versions.ledger().empty
+        self.is_guest() && self.is_fed() && !versions.is_outdated() && !versions.ledger().empty
     }
 
     /// `None` while writes must wait.

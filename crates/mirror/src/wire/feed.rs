@@ -49,6 +49,19 @@ pub(crate) enum Ordered {
     KeepMarks,
     #[serde(with = "tagged")]
     Snapshot(Box<Taken>),
+    #[serde(with = "tagged")]
+    Open(Box<Open>),
+}
+
+/// Among the marks: from here on, the writes that the follower forwards come back to it.
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Open {
+    /// As in [`Start`].
+    #[n(0)]
+    pub(crate) base: Tip,
+    #[n(1)]
+    pub(crate) followers: Generation,
 }
 
 /// All marks have been sent, and every write after `tip` follows. `tip` is durable on the sender.
@@ -89,7 +102,7 @@ pub(crate) struct Start {
 pub(crate) enum FeedMessage {
     /// From the follower.
     MarksReceived,
-    /// From the follower: its disk has the start, and so many writes.
+    /// From the follower: its disk has so many writes, and the start if none came before that.
     Durable(FeedPlace),
     /// From the leader: its disk has so many writes.
     Committed(FeedPlace),
@@ -100,4 +113,6 @@ pub(crate) enum FeedMessage {
     /// The sender confirms so many writes: both disks have them, and its memo has been saved since.
     FollowerNoted(FeedPlace),
     LeaderNoted(FeedPlace),
+    /// From the follower, if some writes came before the start: its disk has that too.
+    Started,
 }

@@ -40,6 +40,27 @@ pub(crate) enum Route<'a> {
     },
 }
 
+impl Route<'_> {
+    /// A feed that is open takes the follower's writes, though this node's own are still made alone.
+    fn of(&mut self, write: &Write) -> Route<'_> {
+        match *self {
+            Route::Alone(ref mut feed) => match feed.as_deref_mut() {
+                Some(feed) if feed.is_open() && write.origin.token().is_some() => Route::Lead {
+                    feed,
+                    yields: false,
+                    defers_trims: false,
+                    follower_is_current: true,
+                },
+                feed => Route::Alone(feed),
+            },
+            Route::Lead { ref mut feed, yields, defers_trims, follower_is_current } => {
+                Route::Lead { feed, yields, defers_trims, follower_is_current }
+            }
+            Route::Forward { is_guest } => Route::Forward { is_guest },
+        }
+    }
+}
+
 enum Expanded {
     Change(Change, Data),
     Unreadable,
@@ -63,6 +84,7 @@ impl Writes {
         self.late.expire(out.now);
         self.label = None;
         while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
+            let mut route = route.of(next);
             let forwards = matches!(route, Route::Forward { .. });
             let has_taken_effect = next.tries.has_taken_effect(versions);
             let needs = match has_taken_effect && !forwards {

@@ -37,8 +37,13 @@ impl Writes {
     pub(crate) fn progress(&mut self, versions: &Versions, is_held: bool) -> Progress {
         let is_own = |write: &&Write| write.origin.client().is_some();
         let waiting = |write: &Write, since| Waiting { since, bytes: write.span.body.data_bytes() };
-        let oldest = (self.applied.iter().filter(|it| !it.wait.is_confirmed()))
-            .find_map(|it| Some((it.write.as_ref().filter(is_own)?, it.mirrored_at?)));
+        // In a feed that has yet to start, a lone write may stand behind one of the follower's.
+        let mut is_behind_peers = false;
+        let oldest = self.applied.iter().filter(|it| !it.wait.is_confirmed()).find_map(|it| {
+            is_behind_peers |= it.wait.is_in_feed();
+            let write = it.write.as_ref().filter(is_own)?;
+            Some((write, it.mirrored_at.or(is_behind_peers.then_some(write.arrived))?))
+        });
         // Its time in this node's own queue does not count, but an earlier trip to the peer does.
         let mirrored = oldest
             .map(|(it, mirrored_at)| {

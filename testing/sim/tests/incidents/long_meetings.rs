@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinvol_mirror::State;
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 use twinvol_store::CHUNK_BLOCKS;
 
 use crate::{diff, heal_until_both_versions_are_whole, millis, volume};
@@ -81,13 +81,56 @@ fn a_replica_that_misses_much_goes_on_as_the_peers_merge() {
     assert_eq!(volume(&mut pair, A), sales);
 }
 
-/// An open bug: its writes must go into both volumes, and so wait for the feed.
-#[test]
-#[should_panic = "the write has waited for the feed"]
-fn a_node_that_is_behind_writes_before_all_the_marks_have_crossed() {
-    let mut pair = after_a_long_cut(&[A]);
+fn meet_until_b_has_written(pair: &mut Pair, block: u32) -> WriteId {
     pair.heal_link();
     pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
-    pair.write(B, 0);
+    let sale = pair.write(B, block);
     assert_eq!(pair.state(B), Some(State::Separated), "the write has waited for the feed");
+    sale
+}
+
+#[test]
+fn a_node_that_is_behind_writes_before_all_the_marks_have_crossed() {
+    let mut pair = after_a_long_cut(&[A]);
+    let last = (BLOCKS - 1) * CHUNK_BLOCKS;
+    let sale = meet_until_b_has_written(&mut pair, last);
+    while pair.state(B) == Some(State::Separated) {
+        [A, B].into_iter().for_each(|side| _ = pair.write(side, 0));
+    }
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    pair.separate();
+    assert_eq!(pair.read(B, last), sale);
+    assert_eq!(volume(&mut pair, A), volume(&mut pair, B));
+}
+
+#[test]
+fn a_cut_among_the_marks_leaves_such_a_write_in_both_volumes_and_no_divergence() {
+    for has_replica in [false, true] {
+        let mut pair = after_a_long_cut(&[A]);
+        if has_replica {
+            pair.heal_until(State::Resyncing);
+            pair.separate();
+            (2..BLOCKS).for_each(|index| _ = pair.write(A, index * CHUNK_BLOCKS));
+        }
+        let sale = meet_until_b_has_written(&mut pair, 0);
+        pair.separate();
+        assert_eq!([A, B].map(|side| pair.read(side, 0)), [sale; 2]);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        assert_eq!(pair.read(B, 0), sale);
+    }
+}
+
+#[test]
+fn a_leader_that_has_restarted_sends_no_mark_twice() {
+    let mut pair = after_a_long_cut(&[A]);
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(100));
+    pair.separate();
+    pair.power_cycle(A);
+    let syncs = |pair: &Pair| pair.status(B).counters.disk_syncs_total;
+    let before = syncs(&pair);
+    pair.heal_until(State::Resyncing);
+    assert!(syncs(&pair) - before < u64::from(BLOCKS) / 16, "{}", syncs(&pair) - before);
 }
