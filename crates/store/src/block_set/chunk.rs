@@ -136,7 +136,10 @@ impl Chunk {
 
     /// Those of `blocks` that it has.
     pub(super) fn among(&self, blocks: &RoaringBitmap) -> RoaringBitmap {
-        let mut found = &*self.base & blocks;
+        let mut found = match self.base_bytes() > blocks.len() * BYTES_PER_LOOKUP {
+            true => blocks.iter().filter(|&it| self.base.contains(it)).collect(),
+            false => &*self.base & blocks,
+        };
         if self.is_patched() {
             found -= &self.removed;
             found |= &self.added & blocks;
@@ -189,7 +192,7 @@ impl Chunk {
             return other.iter().for_each(|block| _ = self.insert(block));
         }
         let blocks = other.whole();
-        self.overwrite(|base| *base |= &*blocks, |patch| *patch -= &*blocks);
+        self.overwrite(|base| *base |= &*blocks, |patch| forget(patch, &blocks));
     }
 
     pub(super) fn subtract(&mut self, other: &Chunk) {
@@ -201,11 +204,44 @@ impl Chunk {
         } else {
             other.whole()
         };
-        let (before, subtract) = (self.len, |it: &mut RoaringBitmap| *it -= &*blocks);
-        self.overwrite(subtract, subtract);
+        let before = self.len;
+        self.overwrite(|base| *base -= &*blocks, |patch| forget(patch, &blocks));
         if self.len < before / 4 * 3 {
             self.base = snug(&self.base);
         }
+    }
+
+    /// The same blocks on the base of `twin`, if that has them all and few others.
+    pub(super) fn on_base_of(&self, twin: &Chunk) -> Option<Chunk> {
+        let extra = twin.len.checked_sub(self.len).filter(|&it| it > 0)?;
+        let is_worth_it = !Arc::ptr_eq(&self.base, &twin.base)
+            && twin.base_bytes() > SMALL_BYTES.max(2 * extra * SHARED_BYTES_PER_BLOCK);
+        let others = is_worth_it.then(|| &*twin.whole() - &*self.whole())?;
+        (others.len() == extra).then(|| Chunk {
+            added: &twin.added - &others,
+            removed: &twin.removed | (others - &twin.added),
+            len: self.len,
+            is_patching: true,
+            ..twin.clone()
+        })
+    }
+
+    /// In the form in which it is sent and saved. Runs that have been shot through with holes can outgrow
+    /// a plain list. And a long run that has become a bitmap would fill a commit.
+    pub(super) fn packed(&self) -> Cow<'_, RoaringBitmap> {
+        const SAMPLES: u64 = 32;
+        let mut whole = self.whole();
+        let bytes = whole.serialized_size() as u64;
+        let is_in_run = |sample| {
+            let block =
+                u32::try_from(self.len * sample / SAMPLES).ok().and_then(|it| whole.select(it));
+            block.is_some_and(|it| whole.contains_range(it..it.saturating_add(16)))
+        };
+        let is_swollen = bytes > (2 * self.len).min(DENSE_BYTES) + SMALL_BYTES / 16;
+        if bytes > SMALL_BYTES && (is_swollen || (0..SAMPLES).any(is_in_run)) {
+            whole.to_mut().optimize();
+        }
+        whole
     }
 
     pub(super) fn settle(&mut self) {
@@ -268,6 +304,11 @@ impl Chunk {
         let base = (Arc::as_ptr(&self.base).addr(), self.base.serialized_size());
         [base, (std::ptr::from_ref(self).addr(), patch)]
     }
+}
+
+/// A patch is small, so this does not walk `blocks`.
+fn forget(patch: &mut RoaringBitmap, blocks: &RoaringBitmap) {
+    *patch = patch.iter().filter(|&it| !blocks.contains(it)).collect();
 }
 
 /// A copy has no room to spare.

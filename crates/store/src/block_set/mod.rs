@@ -143,13 +143,15 @@ impl BlockSet {
         }
     }
 
-    /// Of the chunks in which `near` has blocks, those that equal `twin`'s give way to them.
+    /// Of the chunks in which `near` has blocks, those that equal `twin`'s, or nearly, give way to them.
     pub(crate) fn share_equal_chunks(&mut self, twin: &BlockSet, near: &BlockSet) {
         for index in near.chunks.keys() {
-            if let (Some(ours), Some(theirs)) = (self.chunks.get_mut(index), twin.chunks.get(index))
-                && ours == theirs
-            {
-                *ours = theirs.clone();
+            match (self.chunks.get_mut(index), twin.chunks.get(index)) {
+                (Some(ours), Some(theirs)) if ours == theirs => *ours = theirs.clone(),
+                (Some(ours), Some(theirs)) if let Some(alike) = ours.on_base_of(theirs) => {
+                    *ours = Arc::new(alike)
+                }
+                _ => {}
             }
         }
     }
@@ -374,12 +376,7 @@ impl std::fmt::Debug for BlockSet {
 impl Serialize for BlockSet {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.chunks.values().map(|chunk| {
-            let mut chunk = chunk.whole();
-            // Runs that have been shot through with holes can outgrow a plain bitmap. And a long run
-            // that has become a bitmap would fill a commit, which must fit in the ring.
-            if chunk.serialized_size() > crate::BLOCK_BYTES {
-                chunk.to_mut().optimize();
-            }
+            let chunk = chunk.packed();
             let mut bytes = Vec::with_capacity(chunk.serialized_size());
             chunk.serialize_into(&mut bytes).expect("writing to memory cannot fail");
             Bytes::from(bytes)

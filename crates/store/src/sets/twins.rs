@@ -58,6 +58,19 @@ mod tests {
     use crate::{CHUNK_BLOCKS, Mark, SetOp};
 
     #[test]
+    fn twins_that_differ_by_a_few_blocks_take_little_more_memory_than_one() {
+        let (mut sets, version) = (Sets::default(), VersionId(0));
+        let every = |step| BlockSet::from_iter((0..2 * CHUNK_BLOCKS).step_by(step));
+        let expected = [every(60), every(60).without(&every(6000))];
+        for (set, blocks) in absent(version).into_iter().zip(&expected) {
+            sets.edit(set, SetOp::Union, blocks, version);
+        }
+        let [a, b] = absent(version).map(|set| sets.get(set));
+        assert_eq!([a, b], expected.each_ref());
+        assert!(BlockSet::bytes_of([a, b]) < BlockSet::bytes_of([a]) / 10 * 11);
+    }
+
+    #[test]
     fn twins_that_are_loaded_apart_and_then_written_take_the_memory_of_one() {
         let (mut sets, version) = (Sets::default(), VersionId(0));
         let every = |step| BlockSet::from_iter((0..2 * CHUNK_BLOCKS).step_by(step));
