@@ -4,4 +4,5 @@
 pub(crate) mod checkpoint;
 pub(crate) mod commit;
 pub(crate) mod dump;
+mod flood;
 pub(crate) mod layout;
