@@ -1,6 +1,6 @@
 # S8: After a long cut, a node that is behind answers nothing for seconds
 
-Status: fixed for reads and for flaps; open for that node's writes
+Status: fixed
 Found by: an independent test under load. A read waited 1.3 s at 18 million changed blocks, and 14 s at 180 million.
 
 ## Cause
@@ -9,10 +9,6 @@ Its clients waited for the feed's start, which follows all of the peer's marks. 
 
 ## Fix
 
-Reads go through the peer from the verdict on, a flap sends only its own marks, and marks cross up to ten times as fast. [long-meeting](../long-meeting.md) has the figures.
+Reads go through the peer from the verdict on, the feed opens for that node's writes among the marks, a flap sends only its own marks, and marks cross up to ten times as fast. [long-meeting](../long-meeting.md) has the figures.
 
-Tests: `a_node_that_is_behind_reads_its_peers_sales_before_all_the_marks_have_crossed` and `a_flap_after_a_long_cut_sends_only_its_own_marks` fail without the fix. Real daemons were timed before and after, and have no test.
-
-## What is left
-
-That node's writes wait once for the marks: 0.3 to 2.1 s at 18 million, and 1.4 to 1.8 s at 500 million, on a busy machine. `a_node_that_is_behind_writes_before_all_the_marks_have_crossed` is expected to fail.
+Tests: `a_node_that_is_behind_reads_its_peers_sales_before_all_the_marks_have_crossed`, `a_node_that_is_behind_writes_before_all_the_marks_have_crossed` and `a_flap_after_a_long_cut_sends_only_its_own_marks` fail without the fix. `make bench PART=meeting` times real daemons.

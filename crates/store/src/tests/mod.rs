@@ -4,6 +4,7 @@ mod conversion;
 mod damage;
 mod disk;
 mod faults;
+mod floods;
 mod formats;
 mod model;
 mod older;
