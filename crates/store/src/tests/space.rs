@@ -46,6 +46,20 @@ fn a_full_disk_empties_its_log_and_takes_writes_again_after_a_trim() {
 }
 
 #[test]
+fn a_full_disk_with_slots_to_spare_takes_no_block_that_its_map_has_no_room_for() {
+    let mut rig = Rig::new(1 << 30, Tuning { growth_blocks: 4000, ..Tuning::tiny() });
+    rig.pass(Duration::from_secs(1));
+    (rig.disk.capacity, rig.disk.cannot_punch) = (Some(rig.disk.allocated()), true);
+    let mut blocks = 0;
+    while rig.has_room(1) {
+        rig.write([(blocks << 10, blocks + 1)]);
+        blocks += 1;
+    }
+    assert!((1..2000).contains(&blocks), "{blocks}");
+    assert_eq!(rig.store.contents.recent.counts.puts, 0);
+}
+
+#[test]
 fn dropping_a_version_on_a_full_disk_frees_what_a_trim_could_not() {
     let mut rig = Rig::new(1000, Tuning::tiny());
     let blocks = fill_the_disk(&mut rig);

@@ -157,3 +157,31 @@ fn damage_to_the_commit_that_vouched_for_damaged_data_does_not_pass_for_a_torn_w
     let mut disk = spoil_log(&rig, its_data..rig.store.commits.durable_end.block);
     assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("commit log"))));
 }
+
+#[test]
+fn a_commit_that_takes_several_writes_is_found_whole() {
+    let mut rig = Rig::new(600, Tuning::default());
+    rig.write((0..600).zip(1..));
+    rig.restart();
+    assert_eq!(rig.read(0..600), Vec::from_iter((0..600).zip((1..).map(Some))));
+}
+
+#[test]
+fn a_commit_that_outlived_a_torn_one_does_not_follow_that_ones_replacement() {
+    let tuning = Tuning { overlap_blocks: 1, ..Tuning::default() };
+    let mut rig = Rig::new(64, tuning.clone());
+    rig.pass(Duration::from_secs(1));
+    let head = rig.store.commits.end.block;
+    for block in [1, 2] {
+        rig.store.write(VOLUME, block, data(block), Mark::Alone);
+        rig.poll();
+    }
+    assert_eq!(rig.store.commits.in_flight(), 2);
+    rig.commit();
+
+    let mut rig = Rig::open(spoil_log(&rig, head..head + 2), tuning);
+    rig.write([(3, 3)]);
+    assert_eq!(rig.store.commits.end.block, head + 3);
+    rig.restart();
+    assert_eq!(rig.read(0..64), [(3, Some(3))]);
+}
