@@ -105,7 +105,8 @@ pub(crate) fn run_all(
 /// The newest intact one, which copy that is, and whether the other is damaged.
 pub(crate) fn read_superblock(disk: &mut dyn Disk) -> Result<(Superblock, u32, bool), OpenError> {
     const MAX_OLDER_BLOCKS: u32 = 1 << 31;
-    const MAX_RING_BLOCKS: u32 = 1 << 14;
+    /// That of every older release.
+    const MAX_RING_BLOCKS: u32 = 2048;
     let mut newest: Option<(Superblock, u32)> = None;
     let (mut error, mut any_damaged) = (OpenError::Damaged("superblock"), false);
     for copy in 0..RING_START {

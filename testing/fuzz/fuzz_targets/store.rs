@@ -71,7 +71,7 @@ fn recover(disk: &mut dyn Disk, carried: &[Bytes], to_run: bool) -> Result<Recov
 }
 
 fn read_all(contents: &Contents, disk: &mut dyn Disk) {
-    let view = contents.load_now(disk, 0..u32::MAX);
+    let view = contents.load_now(disk, 0..contents.bound_slice(0, None).unwrap_or(u32::MAX));
     for version in contents.versions() {
         read_now(disk, view.slots(version));
         contents.most_apart_from_volume(version);

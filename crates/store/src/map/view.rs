@@ -112,6 +112,13 @@ impl Contents {
         self.load_segments_now(disk, blocks, |_| true)
     }
 
+    /// Shortens a slice of such a store, since one page may span the whole of a sparse volume.
+    pub fn bound_slice(&self, from: u32, end: Option<u32>) -> Option<u32> {
+        const MOST_BLOCKS: u32 = 1 << 18;
+        let end = end.unwrap_or(u32::MAX).min(from.saturating_add(MOST_BLOCKS));
+        Some(end).filter(|&end| end < self.volume_blocks)
+    }
+
     /// Where the first version differs from the second, or may, in such a store: its entries, and its zeros.
     pub fn changes_now(
         &self,

@@ -40,7 +40,8 @@ pub(super) fn missing_data(
     let (mut missing, mut from) =
         (Vec::new(), (is_copied || shows_a_gap(disk, contents)).then_some(0));
     while let Some(start) = from {
-        from = contents.end_of_slice(contents.volume(), start, READ_BLOCKS);
+        from = contents
+            .bound_slice(start, contents.end_of_slice(contents.volume(), start, READ_BLOCKS));
         let entries = entries(disk, contents, start..from.unwrap_or(contents.volume_blocks));
         if entries.iter().any(|(_, it)| it.source == Source::Nowhere) {
             return Err(OpenError::Damaged("map"));

@@ -185,3 +185,15 @@ fn a_commit_that_outlived_a_torn_one_does_not_follow_that_ones_replacement() {
     rig.restart();
     assert_eq!(rig.read(0..64), [(3, Some(3))]);
 }
+
+#[test]
+fn a_lost_page_that_spans_a_sparse_volume_is_gone_through_in_small_slices() {
+    const LAST: u32 = (1 << 21) - 1;
+    let mut rig = Rig::new(LAST + 1, Tuning::tiny());
+    rig.write([(0, 1), (LAST, 2)]);
+    rig.sweep_all();
+    rig.disk.files[File::Map as usize].visible.blocks.clear();
+    let (found, before) = (recover(&mut rig.disk).unwrap(), crate::lookups());
+    assert!(matches!(found.start(&mut rig.disk, Tuning::tiny()), Err(OpenError::Damaged("map"))));
+    assert!(crate::lookups() - before < u64::from(LAST / 4));
+}
