@@ -92,6 +92,7 @@ impl Coverage {
             }
             Notice::PutBack { .. } => self.count("recovery", "mended"),
             Notice::LinkLost { cause, .. } => self.count("link lost", &variant(&cause)),
+            Notice::Snapshot { step, .. } => self.count("snapshot", &variant(&step)),
             Notice::Judged { rule } => self.count("rule", &variant(&rule)),
             Notice::Damaged { repaired, .. } => {
                 self.count("damaged", either(repaired, ["repaired", "unrepaired"]));
@@ -113,6 +114,10 @@ impl Coverage {
 
     pub fn add(&mut self, other: Coverage) {
         other.0.into_iter().for_each(|(what, count)| *self.0.entry(what).or_default() += count);
+    }
+
+    pub fn has(&self, what: &str) -> bool {
+        self.0.contains_key(what)
     }
 
     pub fn never_reached(&self) -> Vec<String> {

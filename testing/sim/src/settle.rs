@@ -99,6 +99,7 @@ impl World {
     /// Reads both volumes and every copy, through the nodes and then from their disks alone.
     fn read_back(&mut self) {
         self.read_all(&Side::BOTH, Export::Volume);
+        self.read_back_snapshots();
         let [ours, theirs] = Side::BOTH.map(|side| {
             let copies = self.node(side).expect("it is connected").copies();
             Vec::from_iter(copies.into_iter().map(|copy| (copy.id, copy.node, copy.changed_blocks)))
@@ -196,6 +197,7 @@ impl World {
         if !self.both_are(State::Connected) {
             return;
         }
+        self.release_snapshots();
         for copy in self.node(Side::A).expect("it is connected").copies() {
             let side = Side::any(&mut self.rng);
             self.command(side, Command::Release(copy.id)).expect("a level pair can release a copy");

@@ -1,8 +1,8 @@
 //! A short form of `make sim`.
 
-use twinvol_sim::runner;
-use twinvol_sim::schedule::{COLD_MAP_SEEDS, IMPATIENT_SEEDS, Kind, TRIM_SEEDS};
+use twinvol_sim::schedule::{COLD_MAP_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS};
 use twinvol_sim::search::Search;
+use twinvol_sim::{Coverage, runner};
 
 /// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
 const SEEDS: std::ops::Range<u64> = 0..4000;
@@ -60,12 +60,15 @@ fn so_do_schedules_that_leave_the_disks_full_or_broken() {
     assert_eq!(report.coverage.gaps(Kind::Lasting), [""; 0], "they never exercise these");
 }
 
-fn run_some_of_each_kind(first: u64) {
+fn run_some_of_each_kind(first: u64) -> Coverage {
+    let mut coverage = Coverage::default();
     for kind in Kind::ALL {
         let report = runner::run(first..first + 250, threads(), |seed| kind.run(seed, false));
         let failures = report.describe_failures(|seed| format!("replay {seed}{}", kind.flag()));
         assert!(failures.is_empty(), "{failures}");
+        coverage.add(report.coverage);
     }
+    coverage
 }
 
 #[test]
@@ -81,6 +84,14 @@ fn schedules_keep_every_promise_with_discards_and_allocated_zeros() {
 #[test]
 fn schedules_keep_every_promise_when_the_only_writer_is_impatient() {
     run_some_of_each_kind(IMPATIENT_SEEDS);
+}
+
+#[test]
+fn schedules_keep_every_promise_with_snapshots() {
+    let coverage = run_some_of_each_kind(SNAPSHOT_SEEDS.start);
+    for step in ["Take", "Release", "GiveUp", "Lose", "Rename"] {
+        assert!(coverage.has(&format!("snapshot: {step}")), "they never exercise {step}");
+    }
 }
 
 #[test]

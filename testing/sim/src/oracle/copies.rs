@@ -135,7 +135,10 @@ impl Oracle {
                 assert!(other.is_none(), "the oracle follows one promotion at a time");
                 self.disturbed(None);
             }
-            Command::Freeze => {
+            Command::Freeze | Command::Snapshot(_) => {
+                if let Command::Snapshot(name) = command {
+                    self.snapshots.asked(name);
+                }
                 let mut volume = self.served(side);
                 volume.or(&self.nodes[side].disk.volume);
                 self.nodes[side].freezing.insert(id, volume);
@@ -168,7 +171,8 @@ impl Oracle {
     }
 
     pub(super) fn expected(&self, copy: CopyId) -> Option<&Version> {
-        self.copies.get(&copy).filter(|copy| !copy.is_ambiguous).map(|copy| &copy.version)
+        let image = self.copies.get(&copy).filter(|copy| !copy.is_ambiguous);
+        image.map(|copy| &copy.version).or(self.snapshots.version(copy))
     }
 
     /// A replica may have become the copy of its name in the turn in which an operator released that.
@@ -239,6 +243,7 @@ impl Oracle {
             }
         }
         let freezing = self.nodes[side].freezing.remove(&id);
+        result.inspect(|result| self.snapshot_answered(side, command, freezing.clone(), result));
         let promoting =
             self.nodes[side].promoting.take_if(|_| matches!(command, Command::Promote { .. }));
         let emptying = self.nodes[side].emptying.remove(&id);
@@ -667,10 +672,11 @@ impl Oracle {
         image.version.pin(cell, value, &self.writes, |_| true);
     }
 
-    /// The copies that either node has ever listed, oldest first, and then their replicas.
+    /// The copies and snapshots that either node has ever listed, oldest first, and then their replicas.
     pub(crate) fn known_copies(&self) -> Vec<CopyId> {
-        let mut ids = Vec::from_iter(self.copies.keys().copied());
-        ids.sort_by_key(|id| self.copies[id].made);
+        let copies = self.copies.iter().map(|(&id, it)| (it.made, id));
+        let known = BTreeSet::from_iter(copies.chain(self.snapshots.known()));
+        let mut ids = Vec::from_iter(known.into_iter().map(|(_, id)| id));
         let listed = self.nodes.iter().flat_map(|watched| &watched.listed);
         ids.extend(listed.filter(|(_, listed)| **listed == Listed::Replica).map(|(id, _)| *id));
         ids

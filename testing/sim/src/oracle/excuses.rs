@@ -262,6 +262,7 @@ impl Oracle {
             let watched = &self.nodes[side];
             watched.listed.is_empty()
                 && watched.frozen.is_empty()
+                && self.snapshots.known().next().is_none()
                 && self.unanswered(side).is_none()
         };
         if self.damage.is_empty() || !Side::BOTH.into_iter().all(is_plain) {

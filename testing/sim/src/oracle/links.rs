@@ -108,6 +108,7 @@ impl Oracle {
         );
         self.note_meeting(side, sight);
         self.check_copies(side, sight);
+        self.check_snapshots(side, sight);
         self.nodes[side].disk.known.as_of = self.tick;
         let claims = self.read_claims(side, sight, state);
         if claims != was {

@@ -12,6 +12,7 @@
 //! | `requests` | Each reply, and what an acknowledgement obliges each disk to hold |
 //! | `links` | Each state that a node claims, and what may pass between the volumes in it |
 //! | `copies` | That a volume is left only for a reason, and that copies stay as they are |
+//! | `snapshots` | That a snapshot is one instant on both nodes, and stays until it is released or given up |
 //! | `holes` | What a discard writes, and that allocated zeros keep their space |
 //! | `holds` | Who may write to an exclusive volume |
 //! | `knowledge` | That a node is `current` only if it is, and reports each loss that it can know of |
@@ -26,6 +27,7 @@ mod holes;
 mod knowledge;
 mod links;
 mod requests;
+mod snapshots;
 mod version;
 mod writes;
 
@@ -55,6 +57,7 @@ pub(crate) struct Owed {
     /// Acknowledged pieces that must be in some version on this disk, or under a later write.
     somewhere: Pieces,
     copies: BTreeSet<CopyId>,
+    snapshots: snapshots::OwedSnapshots,
     /// Pieces whose fate this volume shares with a pair that was level: none is news to it.
     settled: Pieces,
     /// Writes that were over by then are known to be on both disks, by both nodes.
@@ -259,6 +262,7 @@ pub(crate) struct Oracle {
     /// When a merge may last have changed a volume.
     merged_at: Tick,
     copies: BTreeMap<CopyId, Image>,
+    snapshots: snapshots::Snapshots,
     /// For each copy, the commands to release it that have not been refused.
     releases: BTreeMap<CopyId, u32>,
     damage: Vec<Damage>,
@@ -311,6 +315,7 @@ impl Oracle {
             written_off: Pieces::default(),
             merged_at: 0,
             copies: BTreeMap::new(),
+            snapshots: Default::default(),
             releases: BTreeMap::new(),
             damage: Vec::new(),
             written_over_unread: Pieces::default(),
@@ -384,6 +389,7 @@ impl Oracle {
     pub(crate) fn stopped(&mut self, side: Side) {
         self.leave_link(side);
         self.hold_stopped(side);
+        self.snapshots.stopped(side);
         for (_, pending) in std::mem::take(&mut self.nodes[side].requests) {
             pending.write.into_iter().for_each(|write| self.ended(write));
         }
@@ -496,7 +502,13 @@ impl Oracle {
     /// A request or command that has not been answered, if there is one.
     pub(crate) fn unanswered(&self, side: Side) -> Option<u64> {
         let watched = &self.nodes[side];
-        watched.requests.keys().chain(watched.commands.keys()).next().copied()
+        watched
+            .requests
+            .keys()
+            .chain(watched.commands.keys())
+            .chain(self.snapshots.unanswered(side))
+            .next()
+            .copied()
     }
 
     pub(crate) fn outstanding_requests(&self, side: Side) -> usize {

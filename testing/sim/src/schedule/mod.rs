@@ -33,6 +33,9 @@ pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
 /// From this seed on, the only writer is impatient too, and some links lose packets.
 pub const IMPATIENT_SEEDS: u64 = 5_000_000_000_000;
 
+/// These also take snapshots, which are then read, released and promoted as copies are. Half of them are patient.
+pub const SNAPSHOT_SEEDS: Range<u64> = 8_000_000_000_000..9_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -74,6 +77,7 @@ enum Act {
     Accept,
     Empty,
     Freeze,
+    Snapshot,
     LimitResync,
     Stop,
 
@@ -303,7 +307,8 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
-    if seed >= IMPATIENT_SEEDS {
+    let has_snapshots = SNAPSHOT_SEEDS.contains(&seed);
+    if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the usual patience, it leaves at every step of everything.
         let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));
         setup.config.patience = usual.patience / part;
@@ -318,6 +323,10 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     let mut acts = Vec::from_iter(acts.chain(always));
     if has_trims {
         acts.extend([(Act::Zero, rng.u32(10..=80)), (Act::Extents, 5)]);
+    }
+    if has_snapshots {
+        let weights = [(Act::Snapshot, 30), (Act::Release, 8), (Act::ReadImage, 30)];
+        acts.extend(weights.map(|(act, most)| (act, rng.u32(1..=most))));
     }
     // A small volume fits into the slots that a full disk has to spare, and would never be emptied.
     let empties = [NoRoomToFetch, Act::Hold(holds::HoldAct::EmptyUnderMount)];
@@ -572,6 +581,8 @@ impl Schedule {
             }
             Act::Accept => Command::Accept,
             Act::Empty => Command::Empty,
+            // A name is often taken, or used on both sides of a cut.
+            Act::Snapshot => Command::Snapshot(format!("s{}", self.rng.u8(..6))),
             Act::Freeze => match self.world.oracle.frozen_images(side).first() {
                 Some(&image) if self.rng.bool() => Command::Thaw(image),
                 _ => Command::Freeze,

@@ -58,7 +58,7 @@ const PAIRS: &[[&[Act]; 2]] = &[
     [DAMAGE, SPLITS],
 ];
 
-const REQUESTS: &[Act] = &[Write, PartialWrite, Zero, Read, ReadAll, ReadImage, Extents];
+const REQUESTS: &[Act] = &[Write, PartialWrite, Zero, Read, ReadAll, ReadImage, Extents, Snapshot];
 
 /// Chooses the settings for such a run, and all of its acts.
 pub(super) fn choose(setup: &mut Setup, rng: &mut Rng) -> Vec<(Act, u32)> {

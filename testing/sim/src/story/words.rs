@@ -154,6 +154,7 @@ impl Word for Command {
             Command::Promote { copy, force } => {
                 format!("Promote {} force={force}", copy.say("", world))
             }
+            Command::Snapshot(name) => format!("Snapshot {name}"),
             Command::Release(copy) => format!("Release {}", copy.say("", world)),
             Command::Thaw(image) => format!("Thaw {}", Export::Frozen(*image).say("", world)),
             Command::LimitResync { bytes_per_second } => {
@@ -178,6 +179,7 @@ impl Word for Command {
                 copy: Word::hear(copy, "", world)?,
                 force: Word::hear(force, "force", world)?,
             },
+            ["Snapshot", name] => Command::Snapshot(name.into()),
             ["Release", copy] => Command::Release(Word::hear(copy, "", world)?),
             ["Thaw", image] => match Word::hear(image, "", world)? {
                 Export::Frozen(image) => Command::Thaw(image),

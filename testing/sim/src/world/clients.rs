@@ -132,11 +132,21 @@ impl World {
     }
 
     pub fn start_read(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
+        if let Export::Copy(id) = export
+            && self.oracle.is_snapshot(id)
+        {
+            return self.start_snapshot_read(side, id, Vec::new(), cells);
+        }
         let (offset, length) = self.layout().span(&cells);
         self.submit(side, Ask::Read(export), cells, Request::Read { export, offset, length })
     }
 
     pub fn start_extents(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
+        if let Export::Copy(id) = export
+            && self.oracle.is_snapshot(id)
+        {
+            return self.start_snapshot_read(side, id, self.snapshots_before(side, id), cells);
+        }
         let (offset, length) = self.layout().span(&cells);
         self.submit(side, Ask::Extents(export), cells, Request::Extents { export, offset, length })
     }

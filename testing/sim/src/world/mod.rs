@@ -8,6 +8,7 @@ mod link;
 mod memo;
 mod promotion;
 mod rollbacks;
+mod snapshots;
 mod space;
 mod trace;
 
@@ -616,6 +617,11 @@ impl World {
 
     fn carry_out(&mut self, side: Side, effect: Effect) {
         match effect {
+            Effect::Reply { id, result } if self.oracle.is_snapshot_read(side, id) => {
+                let outcome = self.oracle.snapshot_reply(side, id, result);
+                self.trace(format_args!("{side} replies to {id}: {outcome:?}"));
+                self.outcomes.insert(id, outcome);
+            }
             Effect::Reply { id, result } => {
                 if self.setup.trace {
                     let seen = trace::reply(self.oracle.asked(side, id), &result);
