@@ -104,6 +104,8 @@ enum Part {
     Forge(forged::Args),
     /// How long a switch, resolve and a merge hold writes, at 18 million changed blocks a side
     Switch(switch::Args),
+    /// What snapshots cost the writes, and how fast full and incremental backups are
+    Snapshots(parts::snapshots::Args),
     /// Only the load, against any NBD servers, with a line for each second
     Load(parts::load::Args),
 }
@@ -166,6 +168,9 @@ impl Cli {
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
             Part::Switch(args) => self.each("switch", |s| switch::run(args, s, report)),
+            Part::Snapshots(args) => {
+                self.each("snapshots", |s| parts::snapshots::run(args, s, report))
+            }
             Part::Forge(args) => forged::run(args),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {

@@ -36,7 +36,7 @@ pub(super) fn send(
     // A pipe may take hours over one hole. An instant that is forgotten gives way to a full disk.
     socket.set_write_timeout(None)?;
     let (export, flaw) = match copy {
-        Some(id) => (Export::Copy(id), snapshot.and_then(|it| it.flaw)),
+        Some(id) => (Export::Copy(id), None),
         None => match handle.command(Command::Freeze)? {
             Answer::Frozen(export, flaw) => (export, flaw),
             other => unreachable!("{other:?} is no frozen image"),

@@ -147,6 +147,7 @@ impl Snapshots {
 
     fn hear(&mut self, versions: &mut Versions, theirs: Holdings) {
         versions.hear_of_released_snapshots(&theirs.released);
+        theirs.whole.iter().chain(&theirs.given_up).for_each(|it| versions.hear_of_spelling(it));
         versions.hear_of_snapshots(&theirs.whole, &theirs.in_feed);
         self.is_fetching |= versions.missing_in_snapshots() > 0;
         self.theirs = Some(theirs);
@@ -155,7 +156,7 @@ impl Snapshots {
     fn peer_has_saved(&mut self, versions: &mut Versions) {
         let Some(Holdings { whole, given_up, released, .. }) = &self.theirs else { return };
         versions.peer_has_saved(whole, released);
-        self.settled_on_peer = whole.iter().map(|it| it.id).chain(given_up.clone()).collect();
+        self.settled_on_peer = whole.iter().chain(given_up).map(|it| it.id).collect();
         self.released_on_peer = released.iter().map(|it| it.0).collect();
         self.judge_peer(versions);
     }
@@ -182,7 +183,7 @@ impl Snapshots {
             let holdings = Holdings {
                 whole: whole(versions).map(|it| it.listing.clone()).collect(),
                 in_feed: self.in_feed.iter().copied().collect(),
-                given_up: given_up.map(|it| it.listing.id).collect(),
+                given_up: given_up.map(|it| it.listing.clone()).collect(),
                 released: list.released().to_vec(),
             };
             out.send(Lane::Control, SnapshotMessage::Holdings(holdings));

@@ -115,6 +115,13 @@ impl Versions {
         }
     }
 
+    /// The peer may have seen a namesake that this node never will.
+    pub(crate) fn hear_of_spelling(&mut self, theirs: &SnapshotListing) {
+        if self.snapshots().get(theirs.id).is_some_and(|it| it.listing.spelling < theirs.spelling) {
+            self.respell(theirs.id, theirs.spelling);
+        }
+    }
+
     fn respell(&mut self, id: CopyId, spelling: Spelling) {
         self.change_snapshot(id, |it| it.listing.spelling = spelling);
         self.record_snapshot(id, SnapshotStep::Rename, None);
@@ -163,14 +170,8 @@ impl Versions {
             lost.contains(&id).then(|| self.record_snapshot(id, SnapshotStep::Lose, None));
             self.catalogue.snapshots.remove(&mut self.store, id);
         }
-        for listing in theirs {
-            match self.snapshots().get(listing.id).map(|it| it.listing.spelling) {
-                Some(ours) if ours < listing.spelling => self.respell(listing.id, listing.spelling),
-                None if !will_follow.contains(&listing.id) => {
-                    _ = self.list_snapshot(listing.clone())
-                }
-                _ => {}
-            }
+        for listing in theirs.iter().filter(|it| !will_follow.contains(&it.id)) {
+            self.list_snapshot(listing.clone());
         }
         self.tell_names_apart();
     }

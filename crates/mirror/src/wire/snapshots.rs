@@ -29,7 +29,7 @@ pub(crate) struct Holdings {
     #[n(1)]
     pub(crate) in_feed: Vec<CopyId>,
     #[n(2)]
-    pub(crate) given_up: Vec<CopyId>,
+    pub(crate) given_up: Vec<SnapshotListing>,
     #[n(3)]
     pub(crate) released: Vec<ReleasedSnapshot>,
 }

@@ -115,16 +115,6 @@ impl<'a> Image<'a> {
 
     /// A volume that may lack writes is given with a warning, but not in place of another image.
     pub(super) fn admit_flaw(&self, flaw: impl std::fmt::Display) -> Result<()> {
-        let then = self
-            .args
-            .snapshot
-            .as_ref()
-            .map(|name| format!("the node that took {name} then said: "));
-        let flaw = format!("{}{flaw}", then.unwrap_or_default());
-        self.admit(&flaw)
-    }
-
-    fn admit(&self, flaw: &str) -> Result<()> {
         let args::Export { file, salvage, .. } = self.args;
         match self.output.destination {
             _ if *salvage => {}
@@ -221,7 +211,7 @@ impl<'a> Image<'a> {
         check_file(args)?;
         // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
         if self.data_bytes == 0 && args.since.is_none() && has_data(&args.file) {
-            self.admit(BLANK)?;
+            self.admit_flaw(BLANK)?;
         }
         self.keep_image_of_lost_machine().map_err(failed)?;
         draft.rename(&args.file).map_err(failed)?;

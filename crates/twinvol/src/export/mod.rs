@@ -55,6 +55,11 @@ fn choose<'a>(
             "--since needs the older of two snapshots; `twinvol snapshots` lists them, oldest first"
         );
     }
+    // The older one too: the backup of that name may be of the other node's snapshot.
+    for SnapshotReport { name, node, flaw, .. } in snapshot.into_iter().chain(since) {
+        let then = flaw.map(|flaw| format!("node {node} said when it took {name}: {flaw}"));
+        then.into_iter().try_for_each(|it| image.admit_flaw(it))?;
+    }
     image.be_of(snapshot.map_or(volume_bytes, |it| it.size_bytes), since)?;
     Ok([snapshot, since])
 }
@@ -105,7 +110,6 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let [snapshot, since] = choose(image, &snapshots, store.identity().size_bytes)?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
-        snapshot.flaw.into_iter().try_for_each(|flaw| image.admit_flaw(flaw))?;
         Export::Copy(snapshot.copy_id()?)
     } else {
         check_stopped(image, &store, memo.as_deref(), files.home())?;

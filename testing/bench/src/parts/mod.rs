@@ -10,6 +10,7 @@ pub(crate) mod meeting;
 pub(crate) mod peak;
 pub(crate) mod peers;
 pub(crate) mod resync;
+pub(crate) mod snapshots;
 pub(crate) mod stall;
 pub(crate) mod steady;
 pub(crate) mod switch;

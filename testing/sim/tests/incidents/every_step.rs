@@ -11,6 +11,7 @@ use twinvol_mirror::{Command, CommandId, CopyId, Export, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
+use crate::snapshots::take;
 use crate::{
     Image, copies, doubt_copies, filled_with, heal_until_both_versions_are_whole,
     heals_into_divergence, image, millis, only_copy, volume, wins,
@@ -279,4 +280,55 @@ fn a_switch_that_sets_a_write_in_flight_aside() {
         });
         assert_eq!(switched, [false, true]);
     }
+}
+
+#[test]
+fn the_taking_of_a_snapshot_and_the_release_of_another() {
+    for side in Side::BOTH {
+        let scene = || {
+            let mut pair = filled_with(Setup::new(9, Layout::dense(3)));
+            let old = take(&mut pair, side, "mon");
+            pair.begin_write(side.peer(), 1);
+            let commands = [Command::Snapshot("tue".into()), Command::Release(old)];
+            let commands = commands.map(|it| pair.start_command(side, it));
+            (pair, commands)
+        };
+        let is_done = |pair: &mut Pair, _: &_| {
+            let has_new =
+                |it| matches!(&pair.snapshots(it)[..], [it] if it.name == "tue" && !it.on_one_disk);
+            Side::BOTH.into_iter().all(has_new)
+        };
+        let outcomes = at_every_step(scene, is_done, |pair, commands| {
+            let [was_taken, was_released] = commands.map(|it| was_obeyed(pair, it));
+            pair.heal_and_settle();
+            let [tue, mon] =
+                ["tue", "mon"].map(|name| pair.snapshots(A).iter().any(|it| it.name == name));
+            assert!((tue || !was_taken) && !(mon && was_released));
+            [tue, mon]
+        });
+        assert!(outcomes.contains(&[false, true]) && outcomes.contains(&[true, false]));
+    }
+}
+
+#[test]
+fn the_fetching_of_two_snapshots_that_were_taken_in_a_cut() {
+    let scene = || {
+        let mut pair = filled_with(Setup::new(10, Layout::dense(3)));
+        let taken = ["mon", "tue", "wed"].map(|name| {
+            let taken = (take(&mut pair, B, name), volume(&mut pair, B));
+            pair.split_writing(B, &[0, 1 + u32::from(name == "wed")], &[]);
+            taken
+        });
+        pair.heal_until(State::Resyncing);
+        (pair, taken)
+    };
+    let outcomes = at_every_step(scene, is_level, |pair, taken| {
+        let arrived = pair.snapshots(A).iter().filter(|it| it.complete).count();
+        pair.heal_and_settle();
+        for (id, then) in taken {
+            assert_eq!(image(pair, A, Export::Copy(id)), then);
+        }
+        arrived
+    });
+    assert_eq!(outcomes, [1, 2, 3]);
 }

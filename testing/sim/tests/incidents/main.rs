@@ -47,6 +47,7 @@ mod reused_numbers;
 mod room;
 mod service;
 mod short_turns;
+mod snapshots;
 mod sound_memos;
 mod stale_caches;
 mod twins;
