@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use twinvol_store::{BlockSet, VersionId};
 
@@ -12,6 +13,8 @@ pub(super) struct Space {
     pub(super) reserve_bytes: u64,
     /// The instants and snapshots, each with the blocks in which it may hold room. `None`: in any.
     pub(super) frozen: BTreeMap<VersionId, Option<BlockSet>>,
+    /// Whether dropping one of those would help a fetch that waits, and until when that holds.
+    pub(super) dropping_helps: (bool, Duration),
     /// A fetch waits until so much is free.
     pub(super) wanted_bytes: u64,
     /// Something found no room, and there is still none.

@@ -72,6 +72,12 @@ impl Contents {
         swept.chain(recent).sum::<u64>().min(self.volume_blocks.into())
     }
 
+    /// A version has been dropped, and the sweep may yet free slots of it.
+    pub fn is_freeing(&self) -> bool {
+        let mut segments = self.directory.within(ALL_BLOCKS);
+        segments.any(|(it, _)| !it.own_items.is_empty() && it.age.drops < self.versions.drops)
+    }
+
     /// Picks the pages of a segment that it takes to compare two versions. A recent write takes none:
     /// what is in the log is never what a page has.
     pub(crate) fn pages_to_compare<'a>(

@@ -27,6 +27,7 @@ const CONTESTED_LINE: u64 = 4;
 const NORTHS_LAST_SALE: &str = "17:05 Fern Bank, single, 2.90";
 const SOUTHS_LAST_SALE: &str = "17:06 Gorse Lane, return, 9.60";
 const LAST_LINE: u64 = 5;
+const NEXT_DAYS_SALE: &str = "07:48 Hazel Moor, single, 5.30";
 
 struct Story<'a> {
     depot: &'a Depot,
@@ -45,6 +46,7 @@ pub(super) fn tell(depot: &Depot, screen: &Screen, keep: bool) -> Result<()> {
     story.resolve()?;
     story.audit()?;
     story.lose_a_disk()?;
+    story.back_up()?;
     if !keep {
         screen.chapter(
             "No sale was lost. `twinvol demo --keep` leaves the pair running for you to try.",
@@ -202,6 +204,28 @@ impl Story<'_> {
         let has_both = ledger(&mut south.client()?, LAST_LINE)? == NORTHS_LAST_SALE
             && read_newest_copy(south)? == SOUTHS_LAST_SALE;
         screen.check(has_both, "south has north's sale in the volume, and its own in a copy")
+    }
+
+    fn back_up(&self) -> Result<()> {
+        let Story { screen, north, south, .. } = self;
+        screen.chapter("8. Each night a snapshot, and a backup of only what has changed")?;
+        let [full, changes] = ["mon.img", "tue.qcow2"].map(|it| south.dir.with_file_name(it));
+        self.operator(north, "snapshot", &["mon"])?;
+        self.operator(south, "export", &["--snapshot", "mon", &full.to_string_lossy()])?;
+        self.sell(north, LAST_LINE, NEXT_DAYS_SALE)?;
+        self.operator(north, "snapshot", &["tue"])?;
+        self.operator(
+            south,
+            "export",
+            &["--snapshot", "tue", "--since", "mon", &changes.to_string_lossy()],
+        )?;
+        let listed = south.json("snapshots")?;
+        let uri = listed[0]["uri"].as_str().context("no snapshot is listed")?;
+        let line = ledger(&mut Client::connect(&uri.parse()?, PATIENCE)?, LAST_LINE)?;
+        screen.check(
+            line == NORTHS_LAST_SALE,
+            &format!("Monday's snapshot on south still reads: {line}"),
+        )
     }
 
     fn sell(&self, server: &Server, line: u64, sale: &str) -> Result<()> {

@@ -300,7 +300,7 @@ fn the_taking_of_a_snapshot_and_the_release_of_another() {
         };
         let outcomes = at_every_step(scene, is_done, |pair, commands| {
             let [was_taken, was_released] = commands.map(|it| was_obeyed(pair, it));
-            pair.heal_and_settle();
+            pair.heal_until(State::Connected);
             let [tue, mon] =
                 ["tue", "mon"].map(|name| pair.snapshots(A).iter().any(|it| it.name == name));
             assert!((tue || !was_taken) && !(mon && was_released));
@@ -324,7 +324,7 @@ fn the_fetching_of_two_snapshots_that_were_taken_in_a_cut() {
     };
     let outcomes = at_every_step(scene, is_level, |pair, taken| {
         let arrived = pair.snapshots(A).iter().filter(|it| it.complete).count();
-        pair.heal_and_settle();
+        pair.heal_until(State::Connected);
         for (id, then) in taken {
             assert_eq!(image(pair, A, Export::Copy(id)), then);
         }
