@@ -691,8 +691,8 @@ impl Oracle {
             Vec::from_iter(self.holds[side].connections.values().map(|it| it.who.key.clone()));
         self.holds[side].caches.retain(|key, cache| {
             cache.holds = holders.contains_key(key);
-            cache.away_since =
-                (!connected.contains(&key)).then(|| cache.away_since.unwrap_or(sight.now));
+            let since = cache.away_since.or(holders.get(key).copied().flatten());
+            cache.away_since = (!connected.contains(&key)).then(|| since.unwrap_or(sight.now));
             if !cache.holds && !asking.contains(key) {
                 cache.made_way_at.get_or_insert(self.tick);
             } else if !cache.is_replaced {
