@@ -2,7 +2,7 @@
 """hops.py TWINVOL_BENCH [--raw FLAGS...]: inside pair.sh, times each hop of a lone write by the kernel's tracepoints.
 Prints the median microseconds from the leader's read of the request until each step, or with --raw some of the trace."""
 import collections, os, re, statistics, subprocess, sys, tempfile
-calls = "recvfrom writev pwritev2 pwrite64 fdatasync write io_uring_enter".split()
+calls = "recvfrom sendmsg pwritev2 pwrite64 fdatasync write io_uring_enter".split()
 events = [f"syscalls:sys_{side}_{call}" for call in calls for side in ("enter", "exit")]
 events += ["sched:sched_waking", "block:block_rq_issue", "block:block_rq_complete"]
 flags = sys.argv[3:] or ["--connections", "1", "--depth", "1"]
