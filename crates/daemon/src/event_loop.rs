@@ -272,7 +272,6 @@ impl EventLoop {
                 self.gather()
             });
             let now = gathered.context("cannot wait for events")?;
-            self.node.poll(now, &mut self.effects);
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
             match self.phase {
@@ -397,13 +396,18 @@ impl EventLoop {
         due.min(self.submit(now))
     }
 
-    /// Starts all that the node has decided: messages, disk operations and replies.
+    /// Polls the node, and starts all that it decides: messages, disk operations, a save and replies.
     /// Returns when the disk calls for another turn.
     fn carry_out(&mut self, now: Duration) -> Duration {
+        self.node.poll_messages(now, &mut self.effects);
         self.route_effects(now);
         // The peer has further to go with a write than our own disk has, so it gets it first.
         self.link.send();
+        self.node.poll_disk(&mut self.effects);
+        self.route_effects(now);
         self.submit(now);
+        self.node.poll_memo(&mut self.effects);
+        self.route_effects(now);
         self.clients.send(now);
         let due = self.tend_disk(now);
         self.link.send_bulk();
