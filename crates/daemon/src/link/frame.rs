@@ -18,6 +18,7 @@ use twinvol_mirror::{Lane, MAX_MESSAGE_BYTES};
 
 pub const MAX_FRAME_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 4;
+const MOST_FORESEEN_BYTES: usize = 2 << 20;
 const LANES: usize = Lane::Bulk as usize + 1;
 const LAST: u8 = 0x80;
 const KEY_PROOF: [u8; HEADER_BYTES] = [0x12, 0, 0, 96];
@@ -153,6 +154,8 @@ pub struct Inbox {
     payload_left: usize,
     unfinished: [Vec<u8>; LANES],
     unfinished_proof: Vec<u8>,
+    /// The last message that took several frames. The next is given as much room at once.
+    long_message_bytes: usize,
     received: VecDeque<Received>,
 }
 
@@ -180,6 +183,9 @@ impl Inbox {
                 if self.header == KEY_PROOF {
                     self.received.push_back(Received::KeyProof(std::mem::take(message).into()));
                 } else if self.header[0] & LAST != 0 {
+                    if message.len() > MAX_FRAME_BYTES {
+                        self.long_message_bytes = message.len().min(MOST_FORESEEN_BYTES);
+                    }
                     self.received.push_back(Received::Message(std::mem::take(message).into()));
                 }
             }
@@ -221,7 +227,8 @@ impl Inbox {
         if message.len() + length > MAX_MESSAGE_BYTES {
             return Err(FrameError::MessageTooLong);
         }
-        message.reserve(length);
+        let begins_long_one = message.is_empty() && self.header[0] & LAST == 0;
+        message.reserve(length + if begins_long_one { self.long_message_bytes } else { 0 });
         self.payload_left = length;
         Ok(true)
     }
