@@ -221,6 +221,9 @@ impl Space {
                 self.pools[index].tasks.push_back(task);
                 changes.push(Change::Released(file, units));
             }
+            if available < need.least + need.wanted.saturating_sub(need.least) / 4 {
+                self.pools[index].stop_warming();
+            }
             self.pools[index].step(now, commits.vouched.at, io);
         }
         changes

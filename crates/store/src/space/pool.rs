@@ -11,8 +11,8 @@ use crate::io::{Io, RETRY_AFTER, Writer};
 use crate::tuning::Geometry;
 use crate::{BLOCK_BYTES, BlockSet, zeros};
 
-/// Fresh zones are written with zeros, this much at a time.
-const WARM_BLOCKS: u64 = 256;
+/// Fresh zones are written with zeros, this much at a time. A commit may have to wait behind that.
+const WARM_BLOCKS: u64 = 64;
 /// Some file systems cannot punch at all.
 const PUNCH_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
@@ -141,6 +141,13 @@ impl Pool {
         self.tasks.push_back(task);
         if !is_possible {
             self.complete(now, false);
+        }
+    }
+
+    /// The zones are wanted before they could all be written with zeros.
+    pub(super) fn stop_warming(&mut self) {
+        if let Some(task) = self.tasks.front_mut() {
+            task.steps.retain(|step| !matches!(step, Op::Write { .. }));
         }
     }
 
