@@ -4,6 +4,7 @@
 //! Replies then wait only for those, which outlast the process for as long as the machine stays up.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
@@ -14,6 +15,7 @@ use mio::Waker;
 use twinvol_admin::report::health::{Finding, MEMO_SLOW};
 use twinvol_admin::report::latency::Histogram;
 use twinvol_host::directory::memo::{Lease, MemoFile, Pace, Written};
+use twinvol_host::system::vigil;
 use twinvol_memo_file::Saver;
 use twinvol_mirror::{Event, SaveId};
 
@@ -40,6 +42,8 @@ struct Shared {
     queue: Mutex<Queue>,
     file: Mutex<MemoFile>,
     lease: Arc<Lease>,
+    /// For the first thread, while it keeps the [`vigil`].
+    is_called: AtomicBool,
     news: Sender<Event>,
     waker: Arc<Waker>,
 }
@@ -59,7 +63,8 @@ impl MemoWriter {
         let ((sender, news), lease) = (mpsc::channel(), file.lease());
         let (saver, pace) = (Saver::new(file.found()), Pace::default());
         let queue = Queue { saver, written: None, unwritten: None, overdue_at: None, pace }.into();
-        let shared = Arc::new(Shared { queue, file: file.into(), lease, news: sender, waker });
+        let (file, is_called) = (file.into(), false.into());
+        let shared = Arc::new(Shared { queue, file, lease, is_called, news: sender, waker });
         let named = |name: &str| thread::Builder::new().name(name.into());
         let its = shared.clone();
         let first = named("memo-sync").spawn(move || its.save())?.thread().clone();
@@ -76,6 +81,7 @@ impl MemoWriter {
         }
         (self.last, self.awaited) = (Some(id), Some(id));
         self.call_second_if_overdue();
+        self.shared.is_called.store(true, Relaxed);
         self.first.unpark();
     }
 
@@ -128,6 +134,7 @@ impl Shared {
         let (mut patience, mut seen_at) = (OVERDUE, Instant::now());
         loop {
             let began = Instant::now();
+            self.is_called.store(false, Relaxed);
             self.queue().overdue_at = Some(began + patience);
             let is_time_to_look = began >= seen_at + GLANCE;
             if is_time_to_look && self.file().is_touched() {
@@ -154,6 +161,9 @@ impl Shared {
                 queue.saver.is_failing()
             };
             patience = if began.elapsed() < OVERDUE { OVERDUE } else { Duration::ZERO };
+            if has_written && !is_failing && vigil::watch(|| self.is_called.load(Relaxed)) {
+                continue;
+            }
             let rest = self.lease.lull_in().unwrap_or(GLANCE.saturating_sub(seen_at.elapsed()));
             thread::park_timeout(if is_failing { RETRY } else { rest });
         }

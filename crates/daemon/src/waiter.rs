@@ -11,16 +11,18 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Events, Poll};
 use twinvol_host::system::clock::Moment;
+use twinvol_host::system::vigil;
 
 /// With fewer cores than this, the core is better left to the client and to the kernel's workers.
 const MIN_CORES: usize = 4;
+/// The same for the two more that a [`vigil`] takes.
+const MIN_CORES_FOR_VIGIL: usize = 8;
+/// It looks so many times as long for the end of a write, since that is sure to come.
+const FOR_A_WRITE: u32 = 3;
 
 /// Writes in flight, on average.
 const CROWD: f32 = 4.0;
-/// A yield that takes this long has given the core to a busy process, for all its turn. A sleeper
-/// would have been let in at once.
-const SLOW_YIELD: Duration = Duration::from_micros(500);
-/// So it then only sleeps, for this many times as long.
+/// After a slow yield it only sleeps, for this many times as long.
 const ABSTINENCE: u32 = 300;
 const LONGEST_ABSTINENCE: Duration = Duration::from_secs(2);
 
@@ -36,35 +38,41 @@ pub(super) struct Waiter {
     quiet: Duration,
     /// The longest that it looks before it sleeps.
     busy_poll: Duration,
-    /// A moving average. While waits are long, or the scheduler makes them so, it does not look.
-    usual_wait: Duration,
+    /// The operator has set that, and so wants it to look under any load.
+    looks_in_crowd: bool,
+    /// Moving averages, without writes in flight and with some. While waits are long, or the scheduler
+    /// makes them so, it does not look.
+    usual_waits: [Duration; 2],
     only_sleeps_until: Instant,
-    /// A moving average over the turns. `None` if the operator wants it to look under any load.
-    writes_in_flight: Option<f32>,
+    has_writes: bool,
+    /// A moving average over the turns.
+    writes_in_flight: f32,
+    cores: usize,
 }
 
 impl Waiter {
     pub(super) fn new(origin: Moment, busy_poll: Option<Duration>) -> Waiter {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let default = if cores < MIN_CORES { Duration::ZERO } else { Duration::from_micros(200) };
-        let writes_in_flight = busy_poll.is_none().then_some(0.0);
-        let busy_poll = busy_poll.unwrap_or(default);
-        Waiter {
+        let mut waiter = Waiter {
             events: Events::with_capacity(EVENTS_PER_LOOK),
             origin,
             looked: Duration::ZERO,
             quiet: Duration::ZERO,
-            busy_poll,
-            usual_wait: busy_poll,
-            writes_in_flight,
+            busy_poll: Duration::ZERO,
+            looks_in_crowd: false,
+            usual_waits: Default::default(),
             only_sleeps_until: Instant::now(),
-        }
+            has_writes: false,
+            writes_in_flight: 0.0,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+        };
+        waiter.set_busy_poll(busy_poll);
+        waiter
     }
 
     pub(super) fn set_busy_poll(&mut self, busy_poll: Option<Duration>) {
-        let new = Waiter::new(self.origin, busy_poll);
-        (self.busy_poll, self.usual_wait) = (new.busy_poll, new.usual_wait);
-        self.writes_in_flight = new.writes_in_flight;
+        let default = Duration::from_micros(if self.cores < MIN_CORES { 0 } else { 200 });
+        (self.busy_poll, self.looks_in_crowd) = (busy_poll.unwrap_or(default), busy_poll.is_some());
+        self.usual_waits = [self.busy_poll; 2];
     }
 
     /// What the last wait or look found, and a time before which none of it had happened.
@@ -77,8 +85,19 @@ impl Waiter {
     }
 
     pub(super) fn note_load(&mut self, writes_in_flight: usize) {
-        let add = |usual: &mut f32| *usual += (writes_in_flight as f32 - *usual) / 32.0;
-        self.writes_in_flight.iter_mut().for_each(add);
+        self.has_writes = writes_in_flight > 0;
+        self.writes_in_flight += (writes_in_flight as f32 - self.writes_in_flight) / 32.0;
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.writes_in_flight >= CROWD
+    }
+
+    fn time_to_look(&self, has_writes: bool) -> Duration {
+        let longest = self.busy_poll * if has_writes { FOR_A_WRITE } else { 1 };
+        let is_worth_it = self.usual_waits[usize::from(has_writes)] < longest
+            && (self.looks_in_crowd || !self.is_crowded());
+        if is_worth_it { longest } else { Duration::ZERO }
     }
 
     /// Returns for how long it slept. A real-time thread yields to nobody, so it may not `spin`.
@@ -89,37 +108,32 @@ impl Waiter {
         spin: bool,
     ) -> io::Result<Duration> {
         let start = Instant::now();
-        let spin = spin
-            && self.writes_in_flight.is_none_or(|it| it < CROWD)
-            && self.usual_wait < self.busy_poll
-            && start >= self.only_sleeps_until;
-        let look_for = if spin { self.busy_poll } else { Duration::ZERO };
+        if let Some(took) = vigil::take_slow_yield() {
+            self.only_sleeps_until =
+                start + took.saturating_mul(ABSTINENCE).min(LONGEST_ABSTINENCE);
+        }
+        let spin = spin && start >= self.only_sleeps_until;
+        let look_for = if spin { self.time_to_look(self.has_writes) } else { Duration::ZERO };
+        let keeps_vigil =
+            spin && self.cores >= MIN_CORES_FOR_VIGIL && !self.time_to_look(true).is_zero();
         // It always looks before it sleeps, so that what wakes it is dated after the last turn.
         self.look(poll, Duration::ZERO)?;
         while self.events.is_empty()
             && let Some(left) = timeout.checked_sub(start.elapsed())
         {
             if start.elapsed() >= look_for {
+                vigil::keep(false);
                 // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
                 self.look(poll, left)?;
                 break;
             }
-            self.give_way();
+            vigil::give_way();
             self.look(poll, Duration::ZERO)?;
         }
-        let waited = start.elapsed().min(16 * self.busy_poll);
-        self.usual_wait = (self.usual_wait * 31 + waited) / 32;
+        vigil::keep(keeps_vigil);
+        let usual = &mut self.usual_waits[usize::from(self.has_writes)];
+        *usual = (*usual * 15 + start.elapsed().min(8 * self.busy_poll)) / 16;
         Ok(start.elapsed().saturating_sub(look_for))
-    }
-
-    /// The kernel often wakes the client, or the disk's thread, on this very core.
-    fn give_way(&mut self) {
-        let start = Instant::now();
-        std::thread::yield_now();
-        let took = start.elapsed();
-        if took >= SLOW_YIELD {
-            self.only_sleeps_until = start + (ABSTINENCE * took).min(LONGEST_ABSTINENCE);
-        }
     }
 
     pub(super) fn look(&mut self, poll: &mut Poll, sleep: Duration) -> io::Result<()> {

@@ -168,8 +168,9 @@ pub const OPTIONAL_KEYS: &str = r#"
 # disk_engine = "io_uring"
 
 # How long a busy node keeps looking for work before it sleeps, unless others need the core.
-# It cuts latency, and takes a whole core while clients write. If this is not set, a node
-# looks for 200us, but only while few writes are in flight, and with four cores or more.
+# For the end of a write it looks three times as long. It cuts latency, and takes a whole core
+# while clients write, or three if there are eight. If this is not set, a node looks for 200us,
+# but only while few writes are in flight, and with four cores or more.
 # A service does not look while it has real-time priority, for a client on its own machine.
 # busy_poll = "200us"
 "#;

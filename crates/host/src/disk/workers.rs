@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use super::buffer::Pool;
 use super::job::{Job, Kind};
 use super::ring::{self, Ring};
 use super::syncs::Syncs;
+use crate::system::vigil;
 
 /// For each [`Kind`], so that none waits for another.
 const MOST_AT_WORK: usize = 8;
@@ -36,8 +38,8 @@ pub(super) enum Batching {
     None,
 }
 
-/// Only [`Self::wait`] waits for the disk, and not for long: the node has to keep running to notice
-/// one that hangs. Nor does dropping it. The files are closed once all that was started has ended.
+/// Nothing here waits for the disk, since the node has to keep running to notice one that hangs.
+/// Nor does dropping it. The files are closed once all that was started has ended.
 pub struct Engine {
     shared: Arc<Shared>,
     pool: Pool,
@@ -55,7 +57,11 @@ struct Tools {
 }
 
 #[derive(Default)]
-struct Shared(Mutex<Queue>);
+struct Shared {
+    queue: Mutex<Queue>,
+    /// For the thread that watches.
+    is_called: AtomicBool,
+}
 
 #[derive(Default)]
 struct Queue {
@@ -65,8 +71,8 @@ struct Queue {
     threads: usize,
     /// The last is woken first, so that the others can end.
     asleep: Vec<Thread>,
-    /// The event loop, in [`Engine::wait`].
-    waiter: Option<Thread>,
+    /// One more thread keeps the [`vigil`]. It looks at the lines again before it sleeps.
+    is_watched: bool,
     /// See [`Engine::keep_all_threads`].
     keeps_all: bool,
     closed: bool,
@@ -104,7 +110,7 @@ impl Engine {
         for (id, job) in self.queued.drain(..) {
             queue.lines[job.kind() as usize].waiting.push_back((id, job));
         }
-        wake_one_if_needed(queue);
+        self.shared.wake_one_if_needed(queue);
     }
 
     /// Hands over what has finished. The event loop is woken whenever there is any.
@@ -116,17 +122,6 @@ impl Engine {
                 self.syncs.finished(id, &outcome);
                 finished(id, outcome);
             }
-        }
-    }
-
-    /// Sleeps until there is something to reap, or for this long. The waker may then stay silent.
-    pub fn wait(&self, limit: Duration) {
-        let mut queue = self.shared.lock();
-        if queue.finished.is_empty() {
-            queue.waiter = Some(thread::current());
-            drop(queue);
-            thread::park_timeout(limit);
-            self.shared.lock().waiter = None;
         }
     }
 
@@ -157,7 +152,17 @@ impl Drop for Engine {
 
 impl Shared {
     fn lock(&self) -> MutexGuard<'_, Queue> {
-        self.0.lock().expect("nothing panics while it holds the queue")
+        self.queue.lock().expect("nothing panics while it holds the queue")
+    }
+
+    fn wake_one_if_needed(&self, mut queue: MutexGuard<'_, Queue>) {
+        if queue.next_line().is_none() || (queue.is_watched && !self.is_called.swap(true, Relaxed))
+        {
+            return;
+        }
+        let thread = queue.asleep.pop();
+        drop(queue);
+        thread.inspect(Thread::unpark);
     }
 }
 
@@ -175,12 +180,6 @@ impl Queue {
     fn spare_threads(&self) -> usize {
         self.threads - self.lines.iter().map(|it| it.at_work).sum::<usize>()
     }
-}
-
-fn wake_one_if_needed(mut queue: MutexGuard<'_, Queue>) {
-    let thread = queue.next_line().and_then(|_| queue.asleep.pop());
-    drop(queue);
-    thread.inspect(Thread::unpark);
 }
 
 impl Line {
@@ -232,24 +231,24 @@ impl Tools {
     /// A thread that has `left` its line counts as asleep at once, so that it gets what comes of this.
     fn report(&self, mut outcomes: Vec<(OpId, Outcome)>, left: Option<usize>) {
         let mut queue = self.shared.lock();
-        let (is_news, waiter) = (queue.finished.is_empty(), queue.waiter.take());
+        let is_news = queue.finished.is_empty();
         queue.finished.append(&mut outcomes);
         if let Some(line) = left {
             queue.lines[line].at_work -= 1;
             queue.asleep.push(thread::current());
         }
         drop(queue);
-        match waiter {
-            Some(thread) => thread.unpark(),
-            None if is_news => self.waker.wake().expect("an eventfd takes every write"),
-            None => {}
+        if is_news {
+            self.waker.wake().expect("an eventfd takes every write");
         }
     }
 
     fn next_batch(self: &Arc<Self>) -> Option<(usize, Vec<(OpId, Job)>)> {
         let (this, idle_since, mut may_hire) = (thread::current(), Instant::now(), true);
+        let (mut may_watch, mut has_just_watched) = (true, false);
         loop {
             let mut queue = self.shared.lock();
+            queue.is_watched &= !std::mem::take(&mut has_just_watched);
             queue.asleep.retain(|it| it.id() != this.id());
             match queue.next_line() {
                 _ if may_hire && queue.lacks_threads() => {
@@ -259,7 +258,7 @@ impl Tools {
                 }
                 Some(line) => {
                     let batch = queue.lines[line].take_batch(self.batching);
-                    wake_one_if_needed(queue);
+                    self.shared.wake_one_if_needed(queue);
                     return Some((line, batch));
                 }
                 None if queue.closed
@@ -269,6 +268,12 @@ impl Tools {
                 {
                     queue.threads -= 1;
                     return None;
+                }
+                None if may_watch && !queue.is_watched && vigil::is_kept() => {
+                    (queue.is_watched, has_just_watched) = (true, true);
+                    self.shared.is_called.store(false, Relaxed);
+                    drop(queue);
+                    may_watch = vigil::watch(|| self.shared.is_called.load(Relaxed));
                 }
                 None => {
                     queue.asleep.push(this.clone());

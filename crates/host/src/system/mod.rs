@@ -8,6 +8,7 @@ pub mod net;
 pub mod process;
 pub mod queue;
 pub mod service;
+pub mod vigil;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
