@@ -56,6 +56,21 @@ fn a_conversion_names_the_room_that_it_lacks_and_with_that_room_tells_systemd_it
 }
 
 #[test]
+fn an_xfs_that_is_too_full_for_the_new_files_of_a_conversion_names_the_room_too() {
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = unpack("74529b7");
+    move_data(&pair.a, &disk.join("data"));
+    let fill = "for _ in 1 2 3; do cat /dev/zero >>$0; sync -f $0; done; n=0; while touch $0$((n += 1)); do :; done";
+    tool("bash", &["-c", fill, text(&disk.join("ballast"))]);
+    assert!(pair.a.try_start().is_err());
+    assert_mentions(&pair.a.log(), "free 20 mib");
+    disk.make_room();
+    pair.a.start();
+    pair.a.stop();
+    assert_eq!(exported(&pair.a), VOLUME);
+}
+
+#[test]
 fn the_clean_stop_of_an_older_store_still_counts_after_a_conversion_that_found_no_room() {
     let disk = Mount::small(256 * MIB);
     let pair = unpack("e75a101d");

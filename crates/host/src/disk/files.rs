@@ -187,7 +187,14 @@ impl Files {
         }
         let path = directory.join(file.name());
         let made =
-            OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+            OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path);
+        let made = made.map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => io::Error::other(
+                "converting it to the new format takes free space, and its disk has none; nothing was \
+                 changed, so free 20 MiB and 0.35% of the volume's data, or put the older twinvol back",
+            ),
+            _ => error,
+        })?;
         forbid_copying_on_write(&made);
         fs::File::open(directory)?.sync_all()?;
         Ok(made)
