@@ -194,6 +194,10 @@ impl Store {
         let paging = &tuning.paging;
         let mut parts = Parts { now, paging, contents, commits, reads, repairs, cache, space, io };
         if let Some(Ended { swept, old, bodies }) = self.sweep.poll(&mut parts)? {
+            // A page's hash may hold although its rows make no sense.
+            if !self.contents.can_take(&swept.segments) {
+                return Err(DiskError::Io("the store's map is damaged".into()));
+            }
             self.flaws.mended_metadata += self.cache.replace(&old, &swept.segments, &bodies);
             self.demand.is_sweep_refused = false;
             let freed = swept.freed.clone();
