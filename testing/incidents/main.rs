@@ -31,6 +31,7 @@ mod fleet;
 mod footprint;
 mod full_disk;
 mod gone_for_good;
+mod growth;
 mod guide;
 mod hangs;
 mod hold;

@@ -267,6 +267,23 @@ def stop_and_start(depot, seller, standby):
 
 
 @scenario
+def growth(depot, seller, standby):
+    """Asked of each node in turn. The file system grows under the database."""
+    connections = depot.till.connections
+    refused(standby, "twinvol grow depot 9GiB", "has no room")
+    for guest, gib in [(seller, 3), (standby, 4)]:
+        guest.run(f"twinvol grow depot {gib}GiB")
+        device = seller.run("findmnt -no SOURCE /srv/depot").strip()
+        if guest is standby:
+            until("the device has grown", lambda: int(seller.run(f"blockdev --getsize64 {device}")) == gib << 30)
+        size = seller.run(f"resize2fs {device} >&2; df -B1 --output=size /srv/depot | tail -1")
+        assert int(size) > 0.9 * (gib << 30), size
+        depot.await_sales()
+    assert depot.till.connections == connections, "the till was disturbed"
+    seller.run(f"twinvol service move depot {standby.name}")
+
+
+@scenario
 def two_sellers(depot, seller, standby):
     """Each room has a till. Both rooms' sales must be found afterwards."""
     depot.till.close()

@@ -516,6 +516,9 @@ impl EventLoop {
             Effect::Disconnect(client) => self.clients.disconnect(now, client),
             Effect::Notice(notice) => {
                 log!("{}", notices::describe(&notice));
+                if let Notice::Grown { size_bytes } = notice {
+                    self.clients.grow(size_bytes);
+                }
                 // The notice may be about a disk that has been replaced in this very turn.
                 if matches!(notice, Notice::DiskFailed { .. })
                     && self.node.problems().iter().any(|(kind, _)| *kind == Problem::DiskFailed)
@@ -755,7 +758,12 @@ impl EventLoop {
             findings.push(health::DISK_DISPLACED.finding(DISPLACED));
         }
         status.problems = findings.iter().map(|finding| finding.message.clone()).collect();
-        let copies = CopyReport::list(self.node.copies(), self.node.doubt_copies(), &self.settings);
+        let copies = CopyReport::list(
+            self.node.copies(),
+            self.node.doubt_copies(),
+            |id| self.node.size_of_copy(id),
+            &self.settings,
+        );
         Report {
             damage: Damage::seen_by(&status).since(self.earlier_damage),
             status,

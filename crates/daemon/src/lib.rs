@@ -150,7 +150,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let _its_outcome_says_why = go_on.send((config, memo_bytes));
     let Recovered { node, reserve, config, engine, gauge, memo_shares_disk } =
         recovery.wait()??;
-    let stranded = node.stranded();
+    let (stranded, size_bytes) = (node.stranded(), node.size_bytes());
 
     let parts = Parts {
         node,
@@ -193,7 +193,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
         settings.node,
         settings.volume,
-        units::size(settings.size.0),
+        units::size(size_bytes),
         settings.nbd_uri(None),
         settings.listen,
         settings.peer

@@ -30,6 +30,7 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Unfence | Command::UnfenceExactly(_) => {
             "let this node's fenced clients write again".to_owned()
         }
+        Command::Grow { size_bytes } => format!("grow the volume to {}", size(*size_bytes)),
         Command::Empty => "empty this volume".to_owned(),
         Command::LimitResync { bytes_per_second: Some(limit) } => {
             format!("limit the resync to {}/s", size(*limit))
@@ -144,6 +145,7 @@ pub(super) fn describe(notice: &Notice) -> String {
         ),
         Notice::DiskHasRoom => "the disk has room again".into(),
         Notice::DiskHung => "ERROR: the disk has stopped answering; requests wait for it, up to `last_disk_timeout`, unless the other node can serve them".into(),
+        Notice::Grown { size_bytes } => format!("the volume has grown to {}", size(*size_bytes)),
         Notice::DiskAttached => "attached the disk".into(),
         Notice::DiskFailed { error } => format!(
             "ERROR: the disk has failed ({error}); repair or replace it, then run `twinvol attach`"

@@ -96,7 +96,9 @@ impl ServiceDriver {
         self.service.poll(now, node);
         self.news = node.service_news();
         self.due = if self.service.is_set() { now + Service::INTERVAL } else { Duration::MAX };
-        self.runners.drain(..).for_each(|runner| _ = runner.send(self.service.brief()));
+        self.runners
+            .drain(..)
+            .for_each(|runner| _ = runner.send(self.service.brief(node.size_bytes())));
         if let Some(record) = self.service.take_record() {
             _ = self.saves.send(Save::Record(record));
         }

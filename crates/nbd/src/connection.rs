@@ -104,6 +104,16 @@ impl Connection {
         }
     }
 
+    /// The export has grown. A client that is opening it is told. One that has it open cannot be, but may
+    /// use the new blocks if it hears of them in another way.
+    pub fn grow(&mut self, size_bytes: u64) {
+        match (&mut self.expecting, &mut self.session) {
+            (Expecting::Handshake(_, Some(Opening { export, .. })), _)
+            | (_, Some(Session { export, .. })) => export.size_bytes = size_bytes,
+            _ => {}
+        }
+    }
+
     pub fn output(&mut self) -> &mut Output {
         &mut self.output
     }

@@ -10,6 +10,7 @@ use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use twinvol_service::runner::{Brief, DAEMON_PATIENCE, Probe, Report, Stage, Task};
 
+use crate::growth;
 use crate::settings::Settings;
 use crate::worker::{self, Board, Job, Worker, go_on};
 
@@ -26,6 +27,8 @@ struct Contact {
     is_halting: bool,
     probed: Option<(Probe, Instant)>,
     heard_at: Instant,
+    /// What the device has been given, since it was last attached.
+    size_bytes: u64,
 }
 
 /// Runs until it is told to end, and has stopped the service. `exchange` gives the daemon a report.
@@ -86,6 +89,7 @@ impl Contact {
             is_halting: false,
             probed: None,
             heard_at: Instant::now(),
+            size_bytes: 0,
         }
     }
 
@@ -115,6 +119,11 @@ impl Contact {
         if let Some(order) = brief.order.filter(|it| it.number != self.taken && !is_leaving) {
             self.taken = order.number;
             self.give(Job::Do(order.task));
+        }
+        let running = self.worker.running().filter(|it| it.attachment.detached_for().is_none());
+        let size_bytes = if running.is_some() { brief.size_bytes } else { 0 };
+        if std::mem::replace(&mut self.size_bytes, size_bytes) < size_bytes {
+            running.inspect(|it| growth::follow(&it.settings.name, size_bytes));
         }
         match address.filter(|_| brief.watches) {
             None => self.probed = None,

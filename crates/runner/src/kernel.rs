@@ -92,6 +92,16 @@ impl Kernel {
         self.call(RECONFIGURE, attributes).map(drop)
     }
 
+    /// Its connection stays, and so does whatever is mounted on it.
+    pub(crate) fn resize(&self, index: u32, label: &str, size_bytes: u64) -> Result<()> {
+        let attributes = vec![
+            attribute(INDEX, index)?,
+            attribute(BACKEND_IDENTIFIER, label)?,
+            attribute(SIZE_BYTES, size_bytes)?,
+        ];
+        self.call(RECONFIGURE, attributes).map(drop)
+    }
+
     /// Every request that waits gets an error.
     pub(crate) fn disconnect(&self, index: u32) -> Result<()> {
         self.call(DISCONNECT, vec![attribute(INDEX, index)?]).map(drop)
@@ -125,6 +135,11 @@ pub(crate) fn devices_of(label: &str) -> Vec<u32> {
     let number =
         |device: fs::DirEntry| device.file_name().to_str()?.strip_prefix("nbd")?.parse().ok();
     devices.filter(has_label).filter_map(number).collect()
+}
+
+pub(crate) fn size_bytes(index: u32) -> Result<u64> {
+    let sectors: u64 = fs::read_to_string(format!("/sys/block/nbd{index}/size"))?.trim().parse()?;
+    Ok(sectors * SECTOR_BYTES)
 }
 
 fn attribute(kind: u16, payload: impl Size + ToBytes) -> Result<Attribute> {

@@ -6,13 +6,14 @@
 //! | `install` | `service set` and `service unset`: the checks, and the files that they write |
 //! | `contact` | The runner's main thread, which reports to the daemon and never waits for the mount |
 //! | `worker` | The thread that carries out orders, and watches a service that runs |
-//! | `attachment`, `kernel` | The kernel's NBD device, and a process that keeps it connected |
+//! | `attachment`, `kernel`, `growth` | The kernel's NBD device, a process that keeps it connected, and its size |
 //! | `mount`, `address`, `units` | The other three parts of a service |
 //! | `settings`, `tool` | Root's file, and running the system's programs |
 
 mod address;
 mod attachment;
 mod contact;
+mod growth;
 mod install;
 mod kernel;
 mod mount;
@@ -24,6 +25,7 @@ mod worker;
 pub use address::Address;
 pub use attachment::keep_attached;
 pub use contact::run;
+pub use growth::await_size;
 pub use install::{Circumstances, set, unset};
 pub use mount::{is_mounted, unmount};
 pub use settings::{Settings, Source};

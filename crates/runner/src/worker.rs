@@ -175,7 +175,7 @@ impl Worker {
     }
 }
 
-fn label(name: &str) -> String {
+pub(crate) fn label(name: &str) -> String {
     format!("twinvol-service@{name}")
 }
 

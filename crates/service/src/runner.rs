@@ -62,6 +62,8 @@ pub struct Brief {
     pub watches: bool,
     /// A runner that leaves should stay a moment, and keep its daemon up, until the peer has started.
     pub is_handing_over: bool,
+    /// The volume's, which the device follows.
+    pub size_bytes: u64,
 }
 
 /// It is given until it has been taken, and is taken once.

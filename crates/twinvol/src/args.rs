@@ -204,7 +204,7 @@ fn access() -> impl TypedValueParser<Value = Access> {
 }
 
 /// A size as it is printed on a disk, such as 100GB, is rounded up to whole blocks.
-fn volume_size(text: &str) -> Result<Size, String> {
+pub(super) fn volume_size(text: &str) -> Result<Size, String> {
     let Size(bytes) = text.parse()?;
     let rounded = bytes.checked_next_multiple_of(twinvol_host::units::block_bytes(1));
     settings::check_volume_size(

@@ -219,6 +219,21 @@ pub(super) enum Command {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Make the volume larger, on both nodes, while it is in use
+    ///
+    /// The pair must be connected, and each data disk must have room for a full volume of that size.
+    /// Copies and snapshots keep their size. A volume cannot shrink again. Afterwards, grow the file
+    /// system on it, as with `resize2fs`.
+    Grow {
+        #[command(flatten)]
+        node: Node,
+        /// The new size, like 6TiB
+        #[arg(value_parser = super::args::volume_size)]
+        size: twinvol_host::directory::settings::Size,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Throw away a volume that has no room to catch up, and fill it again from the other node
     ///
     /// It is refused unless this node's disk is full, it holds no divergence copies, and the other

@@ -104,7 +104,15 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
             let settings = directory.settings()?;
             let lock = directory.lock()?;
             let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
-            (CopyReport::list(store.copies(), store.doubt_copies(), &settings), Default::default())
+            (
+                CopyReport::list(
+                    store.copies(),
+                    store.doubt_copies(),
+                    |id| store.size_bytes(Some(id)),
+                    &settings,
+                ),
+                Default::default(),
+            )
         }
     };
     if json {

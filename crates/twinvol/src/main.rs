@@ -15,6 +15,7 @@ mod diff;
 mod divergence;
 mod export;
 mod fleet;
+mod grow;
 mod health;
 mod hold;
 mod import;
@@ -112,6 +113,7 @@ fn run(command: Command) -> Result<()> {
         Command::Accept { node, blank, consent, .. } => {
             recovery::accept(&node.directory(), blank, &consent)
         }
+        Command::Grow { node, size, json } => grow::grow(&node.directory(), size.0, json),
         Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),

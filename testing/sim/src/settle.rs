@@ -67,7 +67,7 @@ impl World {
         // A node may take a moment to notice that the link which it calls connected is dead.
         while quiet_rounds < 2 {
             let waiting = Side::BOTH.map(|side| self.oracle.unanswered(side));
-            if self.oracle.is_level() && waiting == [None; 2] {
+            if self.oracle.is_level() && waiting == [None; 2] && self.has_whole_size() {
                 quiet_rounds += 1;
             } else {
                 self.play_operator();
@@ -82,6 +82,15 @@ impl World {
         }
         self.check_holes_are_mended();
         self.read_back();
+    }
+
+    /// If the level pair lacks that, an operator grows it.
+    fn has_whole_size(&mut self) -> bool {
+        let size_bytes = twinvol_store::offset_of(self.layout().volume_blocks);
+        let smaller = Side::BOTH
+            .into_iter()
+            .find(|&it| self.node(it).is_some_and(|it| it.size_bytes() < size_bytes));
+        smaller.map(|side| self.command(side, Command::Grow { size_bytes })).is_none()
     }
 
     /// It comes before any client's read, which would mend them too.

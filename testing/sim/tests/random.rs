@@ -1,6 +1,8 @@
 //! A short form of `make sim`.
 
-use twinvol_sim::schedule::{COLD_MAP_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS};
+use twinvol_sim::schedule::{
+    COLD_MAP_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS,
+};
 use twinvol_sim::search::Search;
 use twinvol_sim::{Coverage, runner};
 
@@ -92,6 +94,11 @@ fn schedules_keep_every_promise_with_snapshots() {
     for step in ["Take", "Release", "GiveUp", "Lose", "Rename"] {
         assert!(coverage.has(&format!("snapshot: {step}")), "they never exercise {step}");
     }
+}
+
+#[test]
+fn schedules_keep_every_promise_while_the_volume_grows() {
+    run_some_of_each_kind(GROWING_SEEDS.start);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The log's events as sentences.
 
-use twinvol_host::units::{blocks, size};
+use twinvol_host::units::{blocks, exact_size, size};
 use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep, SnapshotStep};
 
 use super::Event;
@@ -141,6 +141,14 @@ fn describe(act: &Act) -> String {
         }
         Act::AcceptMemoLoss { asker } => {
             format!("{} accepted the loss of the memo", who(asker.as_ref()))
+        }
+        Act::Grow { asker, old_size_bytes, size_bytes } => {
+            let sizes =
+                format!("from {} to {}", exact_size(*old_size_bytes), exact_size(*size_bytes));
+            match asker {
+                Some(_) => format!("{} grew the volume {sizes}", who(asker.as_ref())),
+                None => format!("this disk caught up with the volume's growth, {sizes}"),
+            }
         }
         Act::Empty { asker } => {
             format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))

@@ -69,6 +69,7 @@ impl Connection {
                 | Query::TakeBackups
                 | Query::ReloadKeys
                 | Query::Empty
+                | Query::Grow { .. }
                 | Query::Import
                 | Query::Settle(..)
                 | Query::Service(_)

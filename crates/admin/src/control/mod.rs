@@ -56,6 +56,9 @@ pub enum Query {
     Unfence(ShownClients),
     TakeBackups,
     Empty,
+    Grow {
+        size_bytes: u64,
+    },
     /// Takes whatever is now in the data directory, in place of a disk that has failed.
     Attach,
     LimitResync {

@@ -21,7 +21,7 @@ use twinvol_host::directory::Space;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::units::{block_bytes, blocks, date};
-use twinvol_mirror::{CopyInfo, DoubtCopyInfo, Settlement, State, Status};
+use twinvol_mirror::{CopyId, CopyInfo, DoubtCopyInfo, Settlement, State, Status};
 
 use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
@@ -89,6 +89,16 @@ pub struct PathReport {
 }
 
 impl Report {
+    /// Of a copy or a snapshot, or else of the volume.
+    pub fn size_of(&self, id: Option<CopyId>) -> u64 {
+        let (id, snapshots) =
+            (id.map(|it| it.to_string()), self.snapshots.iter().map(|it| (&it.id, it.size_bytes)));
+        let mut all = self.copies.iter().map(|it| (&it.id, it.size_bytes)).chain(snapshots);
+        // An older daemon reports none.
+        all.find(|it| Some(it.0) == id.as_ref() && it.1 > 0)
+            .map_or(self.status.size_bytes, |it| it.1)
+    }
+
     /// The findings that say more than the state and the list of copies do.
     pub fn troubles(&self) -> impl Iterator<Item = &Finding> {
         let is_shown = |id| OF_STATES.iter().chain([&COPIES_HELD]).any(|check| check.id == id);
@@ -167,6 +177,9 @@ pub struct CopyReport {
     /// Whose volume it was.
     pub node: String,
     pub changed_blocks: u64,
+    /// That of the volume, when it was made.
+    #[serde(default)]
+    pub size_bytes: u64,
     pub uri: String,
     pub created_unix_seconds: u64,
     pub complete: bool,
@@ -189,13 +202,16 @@ impl CopyReport {
     pub fn list(
         copies: Vec<CopyInfo>,
         in_flight: Vec<DoubtCopyInfo>,
+        size_of: impl Fn(CopyId) -> u64,
         settings: &Settings,
     ) -> Vec<CopyReport> {
-        let mut all =
-            Vec::from_iter(copies.into_iter().map(|copy| CopyReport::new(copy, settings)));
+        let mut all = Vec::from_iter(
+            copies.into_iter().map(|copy| CopyReport::new(size_of(copy.id), copy, settings)),
+        );
         // The others keep their order, which is the same on both nodes whatever their clocks say.
-        for copy in
-            in_flight.into_iter().map(|copy| CopyReport::of_writes_in_flight(copy, settings))
+        for copy in in_flight
+            .into_iter()
+            .map(|copy| CopyReport::of_writes_in_flight(copy, &size_of, settings))
         {
             let is_no_newer = |other: &CopyReport| {
                 !other.replica && other.created_unix_seconds <= copy.created_unix_seconds
@@ -205,9 +221,15 @@ impl CopyReport {
         all
     }
 
-    fn of_writes_in_flight(copy: DoubtCopyInfo, settings: &Settings) -> CopyReport {
+    fn of_writes_in_flight(
+        copy: DoubtCopyInfo,
+        size_of: impl Fn(CopyId) -> u64,
+        settings: &Settings,
+    ) -> CopyReport {
+        let id = copy.id.parse().expect("the node spelt it");
         CopyReport {
-            uri: settings.nbd_uri(Some(copy.id.parse().expect("the node spelt it"))),
+            size_bytes: size_of(id),
+            uri: settings.nbd_uri(Some(id)),
             id: copy.id,
             node: copy.node,
             changed_blocks: copy.blocks,
@@ -222,8 +244,9 @@ impl CopyReport {
         }
     }
 
-    fn new(copy: CopyInfo, settings: &Settings) -> CopyReport {
+    fn new(size_bytes: u64, copy: CopyInfo, settings: &Settings) -> CopyReport {
         CopyReport {
+            size_bytes,
             id: copy.id.to_string(),
             node: copy.node,
             changed_blocks: copy.changed_blocks,

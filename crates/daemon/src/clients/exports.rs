@@ -56,7 +56,7 @@ fn list(node: &Node) -> Vec<nbd::Export> {
     let volume = nbd::Export {
         name: identity.volume.clone(),
         description: format!("the mirrored volume, on node {}", identity.node),
-        size_bytes: identity.size_bytes,
+        size_bytes: node.size_bytes(),
         read_only: false,
         multi_conn: true,
         dirty_bitmaps: Vec::new(),
@@ -81,16 +81,20 @@ fn list(node: &Node) -> Vec<nbd::Export> {
     }
     // Each connection has a moment of its own.
     let now = nbd::Export { multi_conn: false, dirty_bitmaps: older, ..now };
+    let of_copy = |id: CopyId, description| nbd::Export {
+        size_bytes: node.size_of_copy(id),
+        ..read_only(format!("{COPY_EXPORT_PREFIX}{id}"), description)
+    };
     let copies = node.copies().into_iter().map(|copy| {
         let description = match copy.partial {
             true => format!("partial copy: node {}'s volume, as far as it arrived", copy.node),
             false => format!("divergence copy: the volume as node {} had it", copy.node),
         };
-        read_only(format!("{COPY_EXPORT_PREFIX}{}", copy.id), description)
+        of_copy(copy.id, description)
     });
     let doubt_copies = node.doubt_copies().into_iter().map(|copy| {
         let description = "copy of writes in flight: their blocks, and zeros elsewhere";
-        read_only(format!("{COPY_EXPORT_PREFIX}{}", copy.id), description.into())
+        of_copy(copy.id.parse().expect("the node spelt it"), description.into())
     });
     [volume.clone(), live, now]
         .into_iter()

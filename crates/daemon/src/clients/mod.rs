@@ -218,6 +218,16 @@ impl Clients {
         self.openings.push(key);
     }
 
+    /// A device that is given the new size goes on with its connection.
+    pub(crate) fn grow(&mut self, size_bytes: u64) {
+        for (_, client) in &mut self.clients {
+            let is_undated = client.export == Some(Export::Now) && client.nbd.export().is_none();
+            if client.export == Some(Export::Volume) || is_undated {
+                client.nbd.grow(size_bytes);
+            }
+        }
+    }
+
     pub(crate) fn answer_opening(
         &mut self,
         now: Duration,

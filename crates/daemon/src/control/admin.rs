@@ -136,6 +136,7 @@ mod tests {
             (Query::ReleaseHold(ShownClients::OutOfReach), [false, false]),
             (Query::Unfence(ShownClients::OutOfReach), [false, false]),
             (Query::Empty, [false, false]),
+            (Query::Grow { size_bytes: 1 << 40 }, [false, false]),
             (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),
         ] {

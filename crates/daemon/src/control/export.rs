@@ -27,7 +27,7 @@ pub(super) fn send(
 ) -> Result<()> {
     let report = handle.report()?;
     let snapshot = report.snapshots.iter().find(|it| it.copy_id().ok() == copy);
-    let size_bytes = snapshot.map_or(report.status.size_bytes, |it| it.size_bytes);
+    let size_bytes = report.size_of(copy);
     let edition = || match copy.map(|id| handle.command(Command::Edition(id))).transpose()? {
         Some(Answer::Edition(edition)) => anyhow::Ok(edition),
         _ => Ok(0),

@@ -32,10 +32,11 @@ pub(super) fn serve(handle: &Handle, subject: Subject, mut socket: &Socket) -> R
     write_line(&mut socket, &Response::Done)?;
     // Or the caller might read some of the greeting along with that line.
     socket.read_exact(&mut [0])?;
+    let size_bytes = report.size_of(if let Export::Copy(id) = export { Some(id) } else { None });
     let offer = nbd::Export {
         name: report.status.volume,
         description: String::new(),
-        size_bytes: report.status.size_bytes,
+        size_bytes,
         read_only: true,
         multi_conn: false,
         dirty_bitmaps: Default::default(),

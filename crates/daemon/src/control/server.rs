@@ -46,6 +46,7 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
         Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
         Query::TakeBackups => decide(Command::TakeBackups),
         Query::Empty => decide(Command::Empty),
+        Query::Grow { size_bytes } => decide(Command::Grow { size_bytes }),
         Query::Release(copy) => decide(Command::Release(copy)),
         Query::ResolveWhileAwaited(resolution, shown) => {
             let command = Command::ResolveExactly(resolution, shown);

@@ -21,6 +21,7 @@ fn hello() -> Hello {
             volume: "v".into(),
             node: "a".into(),
             size_bytes: 4 << 40,
+            sizes: Some(crate::versions::Sizes { first_blocks: Some(2), copies: [(3, 4)].into() }),
             disk_id: u64::MAX,
             lineage: Some(1),
         },

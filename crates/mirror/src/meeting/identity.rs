@@ -1,9 +1,10 @@
 //! Who a node is.
 
 use minicbor::{Decode, Encode};
+use twinvol_store::offset_of;
 
 use crate::api::{Rule, plain};
-use crate::versions::Versions;
+use crate::versions::{Sizes, Versions};
 
 #[derive(Debug, Encode, Decode)]
 #[cbor(map)]
@@ -18,6 +19,8 @@ pub(super) struct IdentityPart {
     pub(super) disk_id: u64,
     #[n(4)]
     pub(super) lineage: Option<u64>,
+    #[n(5)]
+    pub(super) sizes: Option<Sizes>,
 }
 
 impl IdentityPart {
@@ -26,7 +29,8 @@ impl IdentityPart {
         IdentityPart {
             volume: ledger.identity.volume.clone(),
             node: ledger.identity.node.clone(),
-            size_bytes: ledger.identity.size_bytes,
+            size_bytes: versions.size_bytes(),
+            sizes: versions.sizes(),
             disk_id: ledger.disk_id,
             lineage: ledger.lineage,
         }
@@ -37,11 +41,17 @@ impl IdentityPart {
         plain(&self.node)
     }
 
+    /// Its volume has that size, or has grown past it.
+    fn has_had(&self, size_bytes: u64) -> bool {
+        let first = self.sizes.as_ref().and_then(|it| it.first_blocks).map(offset_of);
+        (first.unwrap_or(self.size_bytes)..=self.size_bytes).contains(&size_bytes)
+    }
+
     /// Why two nodes cannot be a pair, whatever they wrote.
     pub(super) fn mismatch(&self, other: &IdentityPart) -> Option<Rule> {
         if self.volume != other.volume {
             Some(Rule::OtherVolume)
-        } else if self.size_bytes != other.size_bytes {
+        } else if !self.has_had(other.size_bytes) && !other.has_had(self.size_bytes) {
             Some(Rule::OtherSize)
         } else if self.node == other.node || self.disk_id == other.disk_id {
             Some(Rule::SameNode)

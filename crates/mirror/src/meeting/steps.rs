@@ -1,5 +1,6 @@
 //! The steps of a meeting: who says what, and what that waits for.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use twinvol_history::WriteNumber;
@@ -13,7 +14,7 @@ use crate::api::{Lane, LinkLoss, Rule};
 use crate::hold::Hold;
 use crate::out::Out;
 use crate::verdict::{FollowersHold, Verdict, followers_hold, judge};
-use crate::versions::{MAX_QUESTIONS, Versions};
+use crate::versions::{MAX_QUESTIONS, Versions, blocks_in};
 use crate::wire::{
     Claim, DiskState, Disowned, Greeting, Message, Program, ResyncLimit, Standing, from_tagged,
     require, to_tagged,
@@ -143,6 +144,17 @@ impl Meeting {
         };
         if let Some(rule) = self.ours.identity.mismatch(&theirs.identity) {
             return Ok(Some(Outcome::Strangers(rule)));
+        }
+        // The smaller disk grows, and says hello again. Nothing else has to know of two sizes.
+        match theirs.identity.size_bytes.cmp(&self.ours.identity.size_bytes) {
+            Ordering::Greater => {
+                versions
+                    .grow(blocks_in(theirs.identity.size_bytes).ok_or(LinkLoss::BadMessage)?, None);
+                return Err(LinkLoss::MeetAgain);
+            }
+            Ordering::Less => return Ok(None),
+            Ordering::Equal if self.has_answered => {}
+            Ordering::Equal => theirs.identity.sizes.iter().for_each(|it| versions.learn_sizes(it)),
         }
         if !std::mem::replace(&mut self.has_answered, true)
             && let Some(questions) = theirs.reuse.open_questions(&self.ours.reuse)?

@@ -100,6 +100,7 @@ impl Session {
             sender: Sender::new(out.now, pacing, feeds),
             receiver: Receiver::default(),
             copies: Copies::new(versions, &met),
+            growth: Default::default(),
             snapshots: Snapshots::new(&met),
             decisions: Decisions::default(),
             holding,

@@ -19,6 +19,7 @@ mod copies;
 mod deciding;
 mod decision;
 mod giving_up;
+mod growth;
 mod holding;
 mod leaving;
 mod peer;

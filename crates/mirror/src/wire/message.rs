@@ -103,6 +103,7 @@ families! {
     Ping(super::liveness::Ping): one,
     #[serde(with = "tagged")] Snapshots(super::snapshots::SnapshotMessage): several,
     #[serde(with = "tagged")] Settled(Box<super::settlements::Settled>): one,
+    #[serde(with = "tagged")] Growth(super::growth::GrowthMessage): several,
 }
 
 impl Program {

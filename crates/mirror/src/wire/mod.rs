@@ -16,6 +16,7 @@ mod forms;
 #[cfg(test)]
 pub(crate) mod golden;
 mod greeting;
+mod growth;
 mod hold;
 mod liveness;
 mod message;
@@ -35,6 +36,7 @@ pub(crate) use self::decision::*;
 pub(crate) use self::feed::*;
 pub(crate) use self::forms::{from_tagged, to_tagged};
 pub(crate) use self::greeting::*;
+pub(crate) use self::growth::*;
 pub(crate) use self::hold::*;
 pub(crate) use self::liveness::*;
 pub(crate) use self::message::Message;

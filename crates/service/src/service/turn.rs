@@ -128,10 +128,11 @@ impl Service {
     }
 
     /// The answer to the runner's report, after a [`Self::poll`].
-    pub fn brief(&self) -> Brief {
+    pub fn brief(&self, size_bytes: u64) -> Brief {
         let can_follow = |it: &Note| it.unfit.is_none() && !it.stage.is_up();
         Brief {
             order: self.order,
+            size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
             is_handing_over: self.is_wanted() && self.theirs.as_ref().is_some_and(can_follow),
         }

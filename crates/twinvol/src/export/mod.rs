@@ -70,7 +70,7 @@ fn is_partial(report: &Report, id: CopyId) -> bool {
 
 fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_>) -> Result<()> {
     let mut daemon = Connection::require(directory)?;
-    let [snapshot, since] = choose(image, &before.snapshots, before.status.size_bytes)?
+    let [snapshot, since] = choose(image, &before.snapshots, before.size_of(image.args.copy))?
         .map(|it| it.map(SnapshotReport::copy_id).transpose());
     let since = since?.map(|snapshot| Since { snapshot, announces: image.is_stream() });
     let mut response = daemon.ask(&Query::Export { copy: snapshot?.or(image.args.copy), since })?;
@@ -107,7 +107,7 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let memo = MemoFile::peek(directory.memo());
     let store = Offline::with_memo(&mut files, memo.as_deref())?;
     let snapshots = SnapshotReport::list(store.snapshots(), None);
-    let [snapshot, since] = choose(image, &snapshots, store.identity().size_bytes)?;
+    let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy))?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
         Export::Copy(snapshot.copy_id()?)

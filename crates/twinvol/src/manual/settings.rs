@@ -43,6 +43,8 @@ Sizes are written like "4TiB", and times like "700ms".
 and
 .B size
 are also kept in the store, and cannot be changed.
+.B twinvol grow
+enlarges the volume, and leaves this file as it is.
 "#;
 
 struct Key {

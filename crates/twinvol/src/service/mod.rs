@@ -177,6 +177,11 @@ fn unset(directory: &Directory) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn name_of(directory: &Directory) -> Result<String> {
+    check_name(&directory.path().canonicalize()?.file_name().unwrap_or_default().to_string_lossy())
+        .map_err(|advice| anyhow!("a service is named after the node's directory: {advice}"))
+}
+
 /// The directory without links, and the name that its service has on this machine.
 fn name_for_root(directory: &Directory) -> Result<(Directory, String)> {
     ensure!(
@@ -185,8 +190,7 @@ fn name_for_root(directory: &Directory) -> Result<(Directory, String)> {
     );
     directory.settings()?;
     let path = directory.path().canonicalize()?;
-    let name = check_name(&path.file_name().unwrap_or_default().to_string_lossy())
-        .map_err(|advice| anyhow!("a service is named after the node's directory: {advice}"))?;
+    let name = name_of(directory)?;
     if let Some(other) = Settings::load(&name).ok().filter(|it| it.directory != path) {
         bail!("{} has a service named {name} already; rename one", other.directory.display());
     }

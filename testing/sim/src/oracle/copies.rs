@@ -154,6 +154,7 @@ impl Oracle {
                 self.disturbed(None);
             }
             Command::Empty => self.disturbed(None),
+            Command::Grow { size_bytes } => self.sizes.ask(*size_bytes),
             _ => {}
         }
         self.nodes[side].commands.insert(id, command.clone());
@@ -261,6 +262,7 @@ impl Oracle {
                 watched.disk.before.clear();
                 watched.disk.copies.extend(*copy);
             }
+            (Command::Grow { size_bytes }, Some(Ok(_))) => self.sizes.confirm(side, *size_bytes),
             (Command::Empty, Some(Ok(_))) => {
                 assert!(emptying, "{side} empties a disk that has room, or that has no source");
                 // Its writes are now the peer's to keep.

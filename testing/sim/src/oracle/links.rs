@@ -106,6 +106,7 @@ impl Oracle {
             sight.node.state() != State::Connected || self.link.wrote_alone[side.peer()].is_none(),
             "{side} says connected, though its peer has acknowledged a write alone"
         );
+        self.sizes.observe(side, sight.node);
         self.note_meeting(side, sight);
         self.check_copies(side, sight);
         self.check_snapshots(side, sight);

@@ -27,6 +27,7 @@ mod holes;
 mod knowledge;
 mod links;
 mod requests;
+mod sizes;
 mod snapshots;
 mod version;
 mod writes;
@@ -204,6 +205,7 @@ struct SinceLevel {
 }
 
 pub(crate) struct Oracle {
+    sizes: sizes::Sizes,
     layout: Layout,
     config: Config,
     tick: Tick,
@@ -281,6 +283,7 @@ impl Oracle {
             watched
         };
         Oracle {
+            sizes: Default::default(),
             layout: setup.layout.clone(),
             config: setup.config.clone(),
             tick: 0,
@@ -390,6 +393,7 @@ impl Oracle {
         self.leave_link(side);
         self.hold_stopped(side);
         self.snapshots.stopped(side);
+        self.sizes.stopped(side);
         for (_, pending) in std::mem::take(&mut self.nodes[side].requests) {
             pending.write.into_iter().for_each(|write| self.ended(write));
         }

@@ -36,6 +36,9 @@ pub const IMPATIENT_SEEDS: u64 = 5_000_000_000_000;
 /// These also take snapshots, which are then read, released and promoted as copies are. Half of them are patient.
 pub const SNAPSHOT_SEEDS: Range<u64> = 8_000_000_000_000..9_000_000_000_000;
 
+/// These begin with a part of the volume, and operators grow it. Every other has snapshots too.
+pub const GROWING_SEEDS: Range<u64> = 6_000_000_000_000..7_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -76,6 +79,7 @@ enum Act {
     Promote,
     Accept,
     Empty,
+    Grow,
     Freeze,
     Snapshot,
     LimitResync,
@@ -307,7 +311,8 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
-    let has_snapshots = SNAPSHOT_SEEDS.contains(&seed);
+    let has_snapshots =
+        SNAPSHOT_SEEDS.contains(&seed) || (GROWING_SEEDS.contains(&seed) && seed % 2 == 1);
     if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the usual patience, it leaves at every step of everything.
         let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));
@@ -338,6 +343,10 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         (setup.config.resync_batch_blocks, setup.config.slice_blocks) = (16, 50);
     }
     let blocks = setup.layout.blocks.len();
+    if GROWING_SEEDS.contains(&seed) {
+        setup.first_blocks = Some(setup.layout.blocks[rng.usize(..blocks.div_ceil(2))] + 1);
+        acts.push((Act::Grow, rng.u32(2..20)));
+    }
     let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
     let auto_merge = setup.config.auto_merge;
     Schedule {
@@ -583,6 +592,10 @@ impl Schedule {
             Act::Empty => Command::Empty,
             // A name is often taken, or used on both sides of a cut.
             Act::Snapshot => Command::Snapshot(format!("s{}", self.rng.u8(..6))),
+            Act::Grow => {
+                let last = pick(&mut self.rng, &self.world.layout().blocks);
+                Command::Grow { size_bytes: twinvol_store::offset_of(last + 1) }
+            }
             Act::Freeze => match self.world.oracle.frozen_images(side).first() {
                 Some(&image) if self.rng.bool() => Command::Thaw(image),
                 _ => Command::Freeze,

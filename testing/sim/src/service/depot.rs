@@ -234,7 +234,7 @@ impl Depot {
         }
         self.pair.with_node(side, |node| service.poll(now, node));
         service.take_record().into_iter().for_each(|record| room.saved = record);
-        let (brief, answer) = (service.brief(), service.take_answer());
+        let (brief, answer) = (service.brief(0), service.take_answer());
         room.is_handing_over = brief.is_handing_over;
 
         let (mut judge, report) = (std::mem::take(&mut self.judge), &self.runners[side].report);

@@ -74,6 +74,7 @@ macro_rules! settings {
 }
 
 settings! {
+    first_blocks,
     disk_latency,
     link_latency,
     link_time_per_block,

@@ -160,6 +160,7 @@ impl Word for Command {
             Command::LimitResync { bytes_per_second } => {
                 format!("LimitResync {}", bytes_per_second.say("bytes_per_second", world))
             }
+            Command::Grow { size_bytes } => format!("Grow {size_bytes}"),
             plain => format!("{plain:?}"),
         }
     }
@@ -180,6 +181,7 @@ impl Word for Command {
                 force: Word::hear(force, "force", world)?,
             },
             ["Snapshot", name] => Command::Snapshot(name.into()),
+            ["Grow", size] => Command::Grow { size_bytes: size.parse().ok()? },
             ["Release", copy] => Command::Release(Word::hear(copy, "", world)?),
             ["Thaw", image] => match Word::hear(image, "", world)? {
                 Export::Frozen(image) => Command::Thaw(image),

@@ -154,7 +154,11 @@ impl World {
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
         let writing = ask.is_write();
-        if let Some(client) = self.connect_for(side, writing).filter(|_| !self.is_stopping(side)) {
+        let end = self.layout().bytes(cells.end - 1).end;
+        if self.node(side).is_some_and(|it| end <= it.size_bytes())
+            && let Some(client) =
+                self.connect_for(side, writing).filter(|_| !self.is_stopping(side))
+        {
             let sent_after = self.clock(side, self.machines[side].unread_since.unwrap_or(self.now));
             if self.setup.trace {
                 let write = writing.then(|| self.oracle.next_write());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinvol_mirror::{Entropy, Event, Export, Identity, Node, Offline, Opened, State};
 use twinvol_store::disk::{File, Op};
-use twinvol_store::{BLOCK_BYTES, checksum};
+use twinvol_store::{BLOCK_BYTES, checksum, offset_of};
 
 use super::{Due, World};
 use crate::Side;
@@ -33,7 +33,7 @@ fn entropy(mut first: Option<u64>, seed: u64) -> Entropy {
 impl World {
     /// What `side` is meant to be initialised as.
     pub fn identity(&self, side: Side) -> Identity {
-        let size_bytes = u64::from(self.layout().volume_blocks) * BLOCK_BYTES as u64;
+        let size_bytes = offset_of(self.setup.first_blocks.unwrap_or(self.layout().volume_blocks));
         Identity { volume: "tickets".into(), node: side.name().into(), size_bytes }
     }
 
@@ -612,7 +612,7 @@ impl World {
             0 => identity.volume = "cameras".into(),
             1 if would_swap => identity.volume = "cameras".into(),
             1 => identity.node = side.peer().name().into(),
-            _ => identity.size_bytes += 4096,
+            _ => identity.size_bytes = offset_of(self.layout().volume_blocks + 1),
         }
         self.replace_disk(side, &identity);
     }

@@ -43,6 +43,9 @@ pub const TWIN: &str = "TWINVOL_SIM_IMPATIENT";
 pub struct Setup {
     pub seed: u64,
     pub layout: Layout,
+    /// New disks have only so many of its blocks, until the volume is grown. No client asks for more
+    /// than its node shows.
+    pub first_blocks: Option<u32>,
     pub config: Config,
     pub disk_latency: [Duration; 2],
     pub link_latency: Duration,
@@ -108,6 +111,7 @@ impl Setup {
         Setup {
             seed,
             layout,
+            first_blocks: None,
             config,
             disk_latency: [Duration::from_micros(500); 2],
             link_latency: Duration::from_micros(300),

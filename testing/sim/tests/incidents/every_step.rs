@@ -332,3 +332,27 @@ fn the_fetching_of_two_snapshots_that_were_taken_in_a_cut() {
     });
     assert_eq!(outcomes, [1, 2, 3]);
 }
+
+#[test]
+fn a_growth_under_writes_is_on_both_nodes_or_on_neither_once_they_have_met() {
+    use crate::growth::{grow_to, sizes, small_pair};
+    for side in Side::BOTH {
+        let scene = || {
+            let mut pair = small_pair(6);
+            pair.begin_write(side.peer(), 0);
+            let order = pair.start_command(side, grow_to(8));
+            (pair, order)
+        };
+        let end = |pair: &mut Pair, _: &_| sizes(pair) == [8; 2];
+        let grown = at_every_step(scene, end, |pair, order| {
+            let grown = [side.peer(), side].map(|it| sizes(pair)[it] == 8);
+            assert!(grown == [true; 2] || !was_obeyed(pair, order));
+            let sale = grown[0].then(|| pair.write(side.peer(), 7));
+            pair.heal_until(State::Connected);
+            assert_eq!(sizes(pair), [if grown == [false; 2] { 4 } else { 8 }; 2]);
+            assert!(sale.is_none_or(|it| pair.read(side, 7) == it));
+            grown
+        });
+        assert!([[false, false], [true, false], [true, true]].iter().all(|it| grown.contains(it)));
+    }
+}

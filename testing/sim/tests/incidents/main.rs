@@ -17,6 +17,7 @@ mod divergence;
 mod edges;
 mod every_step;
 mod first_design;
+mod growth;
 mod guests;
 mod history;
 mod holds;

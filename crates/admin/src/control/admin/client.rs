@@ -173,6 +173,7 @@ mod tests {
             id: "0".repeat(16),
             node: "n".repeat(64),
             changed_blocks: 1 << 30,
+            size_bytes: 1 << 44,
             uri: "u".repeat(256),
             created_unix_seconds: 1 << 32,
             complete: true,

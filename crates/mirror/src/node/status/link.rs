@@ -43,7 +43,7 @@ impl Node {
         let ledger = self.parts.versions.ledger();
         status.volume = ledger.identity.volume.clone();
         status.node = ledger.identity.node.clone();
-        status.size_bytes = ledger.identity.size_bytes;
+        status.size_bytes = self.size_bytes();
         status.peer = ledger.peer.clone();
         status.peer_version = self.memory.peers_release.clone();
         status.protocol = self.parts.out.protocol();

@@ -1,0 +1,56 @@
+//! The volume's size. It only grows, and belongs to no version: the new blocks are zeros in all of them.
+//! So two disks of one volume agree by taking the larger, whatever either has written.
+
+use twinvol_store::offset_of;
+
+use super::catalogue::MAX_LISTED;
+use super::notes::{self, SIZES};
+use super::sizes::{Sizes, fingerprint};
+use super::state::Versions;
+use crate::api::{Act, Asker, CopyId, Notice};
+
+impl Versions {
+    pub(crate) fn size_bytes(&self) -> u64 {
+        offset_of(self.volume_blocks)
+    }
+
+    pub(crate) fn size_of_copy(&self, id: CopyId) -> u64 {
+        self.sizes.of_copy(&self.catalogue, id, self.volume_blocks)
+    }
+
+    /// Without the copies that have gone.
+    pub(crate) fn sizes(&self) -> Option<Sizes> {
+        let first_blocks = Some(self.sizes.first_blocks?);
+        let listed = self.catalogue.copies().iter().map(|it| fingerprint(&it.listing));
+        let copies = listed.filter_map(|it| Some((it, *self.sizes.copies.get(&it)?))).collect();
+        Some(Sizes { first_blocks, copies })
+    }
+
+    /// Of two sizes for one thing, the smaller is the older.
+    pub(crate) fn learn_sizes(&mut self, other: &Sizes) {
+        let mut all = self.sizes().unwrap_or_default();
+        all.first_blocks = all.first_blocks.into_iter().chain(other.first_blocks).min();
+        for (&copy, &blocks) in other.copies.iter().take(MAX_LISTED) {
+            all.copies.entry(copy).and_modify(|it| *it = blocks.min(*it)).or_insert(blocks);
+        }
+        if all != self.sizes {
+            notes::save(&mut self.store, SIZES, &all);
+            self.sizes = all;
+        }
+    }
+
+    /// Does nothing if it has so many blocks already.
+    pub(crate) fn grow(&mut self, blocks: u32, asker: Option<Asker>) {
+        let old = self.volume_blocks;
+        if blocks <= old {
+            return;
+        }
+        let copies = self.catalogue.copies().iter().map(|it| (fingerprint(&it.listing), old));
+        self.learn_sizes(&Sizes { first_blocks: Some(old), copies: copies.collect() });
+        self.store.grow(blocks);
+        self.volume_blocks = blocks;
+        let size_bytes = self.size_bytes();
+        self.audit(Act::Grow { asker, old_size_bytes: offset_of(old), size_bytes });
+        self.notices.push(Notice::Grown { size_bytes });
+    }
+}
