@@ -41,7 +41,11 @@ fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
         for kind in &story.known {
             let before = report.failures.len();
             report.failures.retain(|(_, it)| it.grade == Grade::Grave || it.kind != *kind);
+            // A rare one can miss all of its first seeds after any change of timing.
+            let shows_it =
+                |seed| judge(|| story.play(seed, false)).1.iter().any(|it| it.kind == *kind);
             match before - report.failures.len() {
+                0 if (story.seed..).take(512).any(shows_it) => {}
                 0 => complaints += &format!("{path} no longer shows the known `{kind}`\n"),
                 seeds => println!("{path} still fails, with {seeds} seeds: {kind}"),
             }

@@ -500,6 +500,7 @@ impl World {
 
     pub fn back_up(&mut self, side: Side) -> Backup {
         self.trace(format_args!("{side} is backed up"));
+        self.machines[side].held_back.1 = self.node(side).is_some();
         let mut disk = self.machines[side].disk.clone();
         // No process has run on a disk that has just been restored, so it still lacks what its backup did.
         let lacked = Vec::from_iter(
@@ -543,7 +544,8 @@ impl World {
         (self.machines[side].disk, self.machines[side].home) = (backup.disk.clone(), backup.home);
         let keeps_memo = self.keeps_memo(side, 0, backup.memo.clone());
         self.oracle.replaced(side, Some(backup.owed.clone()), keeps_memo);
-        self.machines[side].unwritten.clone_from(&backup.unwritten);
+        self.machines[side].unwritten =
+            [&backup.unwritten[..], &self.machines[side].held_back.0].concat();
         self.machines[side].dropped.clear();
         self.note_unwritten_as_damaged(side);
     }

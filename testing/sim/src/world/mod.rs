@@ -164,6 +164,9 @@ struct Machine {
     unwritten: Vec<bytes::Bytes>,
     /// From a power loss until the next start: the pages that it may have dropped. Only a backup asks.
     dropped: Vec<bytes::Bytes>,
+    /// The store hands out only a few writes of its log at once. These pages followed a backup before
+    /// the log next stood still, and whether it has yet to.
+    held_back: (Vec<bytes::Bytes>, bool),
     /// Changes when the disk's files are replaced by copies.
     home: u64,
     memo: memo::Memo,
@@ -613,6 +616,11 @@ impl World {
         }
         effects.drain(..).for_each(|effect| self.carry_out(side, effect));
         self.effects = effects;
+        let Machine { outstanding, held_back: (_, lasts), .. } = &mut self.machines[side];
+        *lasts = *lasts
+            && outstanding
+                .values()
+                .any(|it| matches!(it.1, Op::WriteDurably { file: File::Log, .. }));
         self.watch_processes(side);
         if wants_link {
             self.dial_soon(just_lost);
@@ -653,6 +661,11 @@ impl World {
                 let machine = &mut self.machines[side];
                 for page in machine.disk.pages_at_risk(&op) {
                     self.oracle.page_at_risk(side, &page);
+                }
+                if let (Op::WriteDurably { file: File::Log, parts, .. }, (pages, true)) =
+                    (&op, &mut machine.held_back)
+                {
+                    pages.extend_from_slice(parts);
                 }
                 machine.outstanding.insert(key, (id, op, machine.disk.moment()));
                 self.schedule(latency, Due::Disk(side, key));

@@ -19,12 +19,19 @@ fn cold() -> Paging {
     Paging { cached_pages: 0, ..Paging::tiny() }
 }
 
-fn cold_pair(seed: u64) -> Pair {
+fn cold_setup(seed: u64) -> Setup {
     let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * STRIDE));
     let mut setup = Setup::new(seed, Layout { volume_blocks: BLOCKS * STRIDE, blocks });
     (setup.config.slice_blocks, setup.config.store.paging) = (4, cold());
     // With a frame for each chunk, a dump would not fit on a full disk.
     setup.config.store.dump_frame_bytes = 4096;
+    setup
+}
+
+/// Its map has so many pages that a comparison outlasts many sales.
+fn cold_pair(seed: u64) -> Pair {
+    let mut setup = cold_setup(seed);
+    setup.config.store.paging.page_bytes = 40;
     filled_with(setup)
 }
 
@@ -113,7 +120,7 @@ fn a_full_disk_gets_room_from_an_export_and_a_copy_although_the_map_answers_late
 /// The store may have parked that map. The oracle checks each reply's extents.
 #[test]
 fn an_old_copys_map_is_shown_is_sent_to_a_new_disk_and_keeps_its_blocks_on_a_full_one() {
-    let mut pair = cold_pair(1);
+    let mut pair = filled_with(cold_setup(1));
     let own = Vec::from_iter((0..BLOCKS).step_by(8).map(|index| index * STRIDE));
     pair.split_writing(A, &[0], &own);
     heal_until_both_versions_are_whole(&mut pair);

@@ -380,8 +380,9 @@ fn nor_is_it_if_it_had_filled_up_meanwhile() {
     pair.run_for(millis(3000));
     assert!(has_problem(&pair, A, Problem::PeerDiskFull));
     pair.limit_disk(B, Some(60));
-    pair.command(B, Command::Release(copies[0])).unwrap();
+    pair.start_command(B, Command::Release(copies[0]));
     pair.run_for(millis(5000));
+    assert_eq!(crate::copies(&pair, A), []);
     assert_eq!((pair.status(B).state, pair.status(A).unmirrored_blocks), (State::Connected, 0));
     assert!(!has_problem(&pair, B, Problem::DiskFull));
 }
