@@ -51,7 +51,14 @@ impl Store {
         let (contents, io) = (&self.contents, &mut self.io);
         match reader {
             Reader::Owner(id) => self.reads.complete(id, found),
-            Reader::Cache(id) => self.cache.loaded(now, id, found, contents, io)?,
+            Reader::Cache(id) => {
+                let was_failing = self.cache.failing_since().is_some();
+                self.cache.loaded(now, id, found, contents, io)?;
+                // Only a write tells errors that may pass from a disk that has died.
+                if !was_failing && self.cache.failing_since().is_some() {
+                    self.demand_commit();
+                }
+            }
             Reader::Lot => {
                 let io = self.failure.is_none().then_some(io);
                 self.flaws.damaged_metadata += self.parking.read(&found, contents, io)?;

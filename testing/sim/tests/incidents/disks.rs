@@ -530,3 +530,17 @@ fn a_write_that_failed_for_lack_of_room_is_not_read_before_it_is_durable() {
     let shown = Vec::from_iter((0..60).map(read_after));
     assert!(shown.contains(&true) && shown.contains(&false));
 }
+
+#[test]
+fn a_disk_that_dies_under_a_cold_map_holds_no_read_up() {
+    let mut pair = filled_pair(16);
+    pair.run_for(millis(1000));
+    pair.power_cycle(A);
+    pair.heal_until(State::Connected);
+    pair.read(A, 0);
+    pair.run_for(millis(3000));
+    pair.break_disk(A);
+    let began = pair.now();
+    assert_eq!(pair.read(A, 20), 21);
+    assert!(pair.now() < began + millis(100), "{:?}", pair.now() - began);
+}

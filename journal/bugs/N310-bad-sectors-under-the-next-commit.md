@@ -1,0 +1,16 @@
+# N310: A start refuses if two bad sectors lie where the next commit would go
+
+Status: fixed
+Found by: the simulations, on the [paged store](../paged-store.md). No release has it.
+
+## How it shows
+
+A node does not start, with "unreadable sector", in about one random schedule of 4,000. All of its data is sound.
+
+## Cause and fix
+
+A zone of the log is used again with the sectors that went bad while it held data. Two under the next head were taken for a commit that cannot be read. They now end the log as two blocks of wrong bytes do, are reported, and are written over. A start still refuses if anything vouches for a commit there, if an error passes, or if more than 16 blocks are unreadable. Were an acknowledged commit there, the memo would put it back or find the disk outdated.
+
+## Test
+
+`bad_sectors_where_the_next_commit_would_go`, and `read_errors_that_pass_never_make_a_start_drop_a_commit`. Seed 1446 failed just before the fix, and passed with it.
