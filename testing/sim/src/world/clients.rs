@@ -151,11 +151,15 @@ impl World {
         self.submit(side, Ask::Extents(export), cells, Request::Extents { export, offset, length })
     }
 
+    /// It is running, and its volume has grown to these cells.
+    pub(super) fn shows(&self, side: Side, cells: &Range<usize>) -> bool {
+        self.node(side).is_some_and(|it| self.layout().bytes(cells.end - 1).end <= it.size_bytes())
+    }
+
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
         let writing = ask.is_write();
-        let end = self.layout().bytes(cells.end - 1).end;
-        if self.node(side).is_some_and(|it| end <= it.size_bytes())
+        if self.shows(side, &cells)
             && let Some(client) =
                 self.connect_for(side, writing).filter(|_| !self.is_stopping(side))
         {

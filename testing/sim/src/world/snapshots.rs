@@ -17,7 +17,7 @@ impl World {
         cells: Range<usize>,
     ) -> RequestId {
         let (id, export) = (self.new_id(), Export::Copy(snapshot));
-        if self.node(side).is_none() || self.is_stopping(side) {
+        if !self.shows(side, &cells) || self.is_stopping(side) {
             return id;
         }
         self.trace(format_args!("{side} request {id}: {snapshot} since {since:?} in {cells:?}"));
