@@ -188,8 +188,8 @@ struct Machine {
     slow: bool,
     /// It hangs no more, but has yet to complete these operations.
     overdue: Vec<u64>,
-    /// When it last had no room.
-    full_at: Option<Duration>,
+    /// When it last had no room, or failed to read the map.
+    refused_at: Option<Duration>,
     /// Some operations may have been left half done.
     torn: bool,
     /// So many more of its syncs are each followed by an audit.
@@ -522,10 +522,10 @@ impl World {
                 )
             }),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
-            // A node looks for room only now and then.
+            // A node tries again only now and then.
             disk_is_sound: machine.disk_is_sound()
                 && machine
-                    .full_at
+                    .refused_at
                     .is_none_or(|at| self.now > at.max(self.uneasy_until) + Duration::from_secs(1)),
             peer_is_frozen: peer.paused
                 && self.now > peer.last_ran + self.setup.config.link_timeout,
@@ -690,7 +690,7 @@ impl World {
                     _ => {}
                 }
                 if notice == Notice::DiskFull && self.machines[side].space.showed_limit {
-                    self.machines[side].full_at = Some(self.now);
+                    self.machines[side].refused_at = Some(self.now);
                     self.oracle.disk_filled(side);
                 }
                 self.coverage.notice(&notice);
@@ -752,6 +752,7 @@ impl World {
             // The store asks again until it gets the page, so what needs that waits as for a hung disk.
             if is_blind && matches!(op, Op::Read { file: File::Map, .. }) {
                 self.oracle.disk_hung(side);
+                machine.refused_at = Some(self.now);
             }
             self.oracle.disk_erred(side, &machine.disk.pages_under(&op));
             machine.disk.abandon(op, issued, &mut self.rng);
@@ -773,7 +774,7 @@ impl World {
             self.trace(format_args!("{side}'s disk fails an operation: {error}"));
         }
         if outcome == Err(DiskError::NoSpace) {
-            self.machines[side].full_at = Some(self.now);
+            self.machines[side].refused_at = Some(self.now);
             self.oracle.disk_filled(side);
         }
         self.deliver(side, Event::Disk { id, outcome });
