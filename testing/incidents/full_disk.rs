@@ -439,7 +439,9 @@ fn copy_data_without_room_for_another(disk: &Mount, pair: &Pair) {
     stop_and_copy_data(disk, pair, "--sparse=never");
     tool("btrfs", &["filesystem", "sync", text(&disk.join(""))]);
     let free = rustix::fs::statvfs(disk.join("data")).map(|it| it.f_bavail * it.f_frsize).unwrap();
-    let left = std::fs::metadata(disk.join("data/blocks")).unwrap().len();
+    // A copy must leave the reserve too.
+    let length = |name| disk.join("data").join(name).metadata().unwrap().len();
+    let left: u64 = store_files().map(length).sum();
     tool("fallocate", &["-l", &(free - left).to_string(), text(&disk.join("other"))]);
     pair.start();
     pair.wait_for("connected");
