@@ -13,6 +13,7 @@ use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until, within};
 
 use crate::failed_disk::{restart_with_holes, with_data_in};
 use crate::support::*;
+use crate::sweeping::with_a_short_log;
 
 #[test]
 fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
@@ -366,6 +367,20 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
     let mut record = Record::default();
     (0..100).for_each(|_| record.write(&pair.a, 0..500));
     record.assert_on(&pair.a);
+}
+
+#[test]
+fn a_sparse_copy_gets_back_the_room_of_zeros_that_were_written_without_a_hole() {
+    let (disk, pair) = with_a_short_log(Side::A);
+    nbdsh(&pair.a.uri(), &[], "h.zero(24 << 20, 0, nbd.CMD_FLAG_NO_HOLE)");
+    sweep(&pair.a);
+    pair.a.stop();
+    let tape = pair.scratch().join("tape");
+    copy_dir(&disk.join("data"), &tape);
+    std::fs::remove_dir_all(disk.join("data")).unwrap();
+    copy_dir(&tape, &disk.join("data"));
+    pair.a.start();
+    wait_until_reserved(&disk.join("data"), 24 * MIB);
 }
 
 fn wait_for_reserve(node: &Node, is_there: bool) -> String {

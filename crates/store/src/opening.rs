@@ -20,7 +20,7 @@ pub enum OpenError {
     )]
     Damaged(&'static str),
     #[error(
-        "the file `blocks` lacks some of its data, so a copy or a restore of it did not finish; \
+        "the store's files lack some of its data, so a copy or a restore of them did not finish; \
          repeat that, or keep these files for `twinvol export --zero-unreadable` and start this node \
          with an empty data directory to refill it"
     )]

@@ -200,16 +200,18 @@ impl Recovered {
             store.cache.load_now(disk, &store.contents, block.number);
             store.cache.pin(&block.pin);
         }
-        refill(disk, &mut store);
+        refill(disk, &mut store, self.is_copied);
         Ok(store)
     }
 }
 
-/// Has the store reserve again the holes in what it may write to.
-fn refill(disk: &mut dyn Disk, store: &mut Store) {
+/// Has the store reserve again the holes in what it may write to. Only a copy has any in slots that are in use:
+/// where they hold zeros.
+fn refill(disk: &mut dyn Disk, store: &mut Store, is_copied: bool) {
     for file in File::PAGED {
         let Contents { free, reserved, .. } = &store.contents;
-        let writable = if SLOT_FILES.contains(&file) { &free[file] } else { &reserved[file] };
+        let writable =
+            if SLOT_FILES.contains(&file) && !is_copied { &free[file] } else { &reserved[file] };
         let unit = offset_of(store.contents.geometry().unit_blocks(file));
         for hole in disk.holes(file) {
             for run in
