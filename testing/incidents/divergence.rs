@@ -292,9 +292,12 @@ fn release_needs_the_link_frees_the_space_on_both_and_spares_other_copies() {
     pair.assert_level(&level);
     assert_copies(&pair, &[&kept]);
 
+    sweep(&pair.a);
+    let volume_bytes = (SHARED.end + 1) * BLOCK;
+    assert!(pair.a.count("used_bytes") > volume_bytes);
     release(&divergence_copies(&pair.a)[0]).ok();
     for node in pair.nodes() {
-        wait_until("the space is free", || node.count("used_bytes") == SHARED.end * BLOCK);
+        wait_until("the space is free", || node.count("used_bytes") == volume_bytes);
     }
 }
 
