@@ -3,7 +3,7 @@
 use twinvol_rig::{Node, PATIENCE, Pair, within};
 
 use crate::support::*;
-use crate::sweeping::with_short_logs;
+use crate::sweeping::{bytes_beside_bounded_data, with_short_logs};
 
 const IDLE_BYTES: u64 = 32 * MIB;
 
@@ -31,7 +31,8 @@ fn flapping_does_not_grow_the_status_the_files_or_memory() {
         with_short_logs(depot().size_bytes(4 * TIB).cuttable().config("link_timeout = '250ms'"));
     let mut record = Record::default();
     (0..FLAPS).for_each(|_| flap(&pair, &mut record));
-    let before = pair.nodes().map(|node| (node.disk_bytes(), node.usage().rss_bytes));
+    let before =
+        pair.nodes().map(|node| (bytes_beside_bounded_data(node, MIB), node.usage().rss_bytes));
     (0..FLAPS).for_each(|_| flap(&pair, &mut record));
 
     // Each flap moves 1 MiB, so whatever kept even a tenth of that would show.
@@ -41,7 +42,8 @@ fn flapping_does_not_grow_the_status_the_files_or_memory() {
         node.wait_until("no replica is left", PATIENCE, |status| {
             status["used_bytes"] == 256 * BLOCK
         });
-        assert!(node.disk_bytes() <= disk_bytes + MIB, "{disk_bytes} to {}", node.disk_bytes());
+        let after = bytes_beside_bounded_data(node, MIB);
+        assert!(after <= disk_bytes + MIB, "{disk_bytes} to {after}");
         assert_shrinks_to(node, IDLE_BYTES.min(rss_bytes + 2 * MIB));
     }
     pair.assert_level(&record);

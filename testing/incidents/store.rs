@@ -1,9 +1,9 @@
 //! Space, and crashes.
 
-use twinvol_rig::{Node, wait_until};
+use twinvol_rig::wait_until;
 
 use crate::support::*;
-use crate::sweeping::with_short_logs;
+use crate::sweeping::{bytes_beside_bounded_data, with_short_logs};
 
 #[test]
 fn a_fresh_4_tib_volume_is_all_zeros_and_costs_almost_nothing() {
@@ -25,12 +25,12 @@ fn overwriting_for_ever_does_not_grow_the_files() {
     let mut record = Record::default();
     let mut overwrite_256_mib = || {
         (0..64).for_each(|_| record.write(&pair.a, 0..1024));
-        pair.nodes().map(Node::disk_bytes)
+        pair.nodes().map(|node| bytes_beside_bounded_data(node, 4 * MIB))
     };
     let before = overwrite_256_mib();
     let after = overwrite_256_mib();
     for (before, after) in before.into_iter().zip(after) {
-        assert!(after <= before + MIB && after < 48 * MIB, "from {before} to {after} bytes");
+        assert!(after <= before + MIB && after < 16 * MIB, "from {before} to {after} bytes");
     }
     pair.assert_level(&record);
 }

@@ -11,6 +11,8 @@ use crate::failed_disk::with_data_in;
 use crate::support::*;
 
 const CELL_BYTES: u64 = 256 << 10;
+/// In `blocks`, for the next writes.
+const KEPT_READY_BYTES: u64 = 22 * MIB;
 
 /// That node's data is on a disk so small that every few MiB of writes are swept at once.
 pub(crate) fn with_a_short_log(side: Side) -> (Mount, Pair) {
@@ -175,15 +177,23 @@ fn a_node_whose_map_is_ruined_while_it_runs_serves_through_its_peer() {
     assert_eq!(wait_for_problem(&pair.a, "map is damaged")["state"], "failed");
 }
 
-fn taken_by_blocks(node: &Node) -> u64 {
-    fs::metadata(data_dir(node).join("blocks")).unwrap().blocks() * 512
+fn taken_by(name: &str, node: &Node) -> u64 {
+    fs::metadata(data_dir(node).join(name)).unwrap().blocks() * 512
 }
 
-/// The store keeps 20 MiB ready for the next writes.
+/// A short log and `blocks` grow and shrink in steps, within bounds. Returns what all other files take.
+#[track_caller]
+pub(crate) fn bytes_beside_bounded_data(node: &Node, data_bytes: u64) -> u64 {
+    let [log, blocks] = ["log", "blocks"].map(|name| taken_by(name, node));
+    assert!(log <= 12 * MIB && blocks <= data_bytes + KEPT_READY_BYTES, "{log} and {blocks} bytes");
+    let du = ["-sB1", "--exclude=log", "--exclude=blocks", text(&node.settings.dir)];
+    tool("du", &du).split('\t').next().unwrap().parse().unwrap()
+}
+
 #[track_caller]
 fn assert_shrinks_to(node: &Node, data_bytes: u64) {
-    let is_small = || taken_by_blocks(node) <= data_bytes + 22 * MIB;
-    assert!(within(PATIENCE, is_small), "`blocks` still takes {}", taken_by_blocks(node));
+    let is_small = || taken_by("blocks", node) <= data_bytes + KEPT_READY_BYTES;
+    assert!(within(PATIENCE, is_small), "`blocks` still takes {}", taken_by("blocks", node));
 }
 
 #[test]
@@ -192,7 +202,7 @@ fn what_a_trim_and_a_release_have_freed_goes_back_to_the_file_system() {
     let [mut record, _] = diverge_by_turns(&pair, 0..8192, 0..6144);
     resolve(&pair.a, "a", &[]).ok();
     pair.assert_level(&record);
-    pair.nodes().iter().for_each(|node| assert!(taken_by_blocks(node) >= 56 * MIB));
+    pair.nodes().iter().for_each(|node| assert!(taken_by("blocks", node) >= 56 * MIB));
     pair.a.run("release", &[copy_id(&copy_of(&pair.a, "b")), "--yes"]).ok();
     record.trim(&pair.a, 2048..8192);
     pair.nodes().iter().for_each(|node| assert_shrinks_to(node, 8 * MIB));
