@@ -181,12 +181,14 @@ fn taken_by(name: &str, node: &Node) -> u64 {
     fs::metadata(data_dir(node).join(name)).unwrap().blocks() * 512
 }
 
-/// A short log and `blocks` grow and shrink in steps, within bounds. Returns what all other files take.
+/// A short log, the map and `blocks` grow and shrink in steps, within bounds. Returns what the rest takes.
 #[track_caller]
 pub(crate) fn bytes_beside_bounded_data(node: &Node, data_bytes: u64) -> u64 {
-    let [log, blocks] = ["log", "blocks"].map(|name| taken_by(name, node));
-    assert!(log <= 12 * MIB && blocks <= data_bytes + KEPT_READY_BYTES, "{log} and {blocks} bytes");
-    let du = ["-sB1", "--exclude=log", "--exclude=blocks", text(&node.settings.dir)];
+    let [log, map, blocks] = ["log", "map", "blocks"].map(|name| taken_by(name, node));
+    assert!(log <= 12 * MIB && map <= 8 * MIB, "{log} bytes of log, and {map} of map");
+    assert!(blocks <= data_bytes + KEPT_READY_BYTES, "{blocks} bytes of slots");
+    let du =
+        ["-sB1", "--exclude=log", "--exclude=map", "--exclude=blocks", text(&node.settings.dir)];
     tool("du", &du).split('\t').next().unwrap().parse().unwrap()
 }
 
