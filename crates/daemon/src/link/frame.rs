@@ -17,6 +17,8 @@ use bytes::{Buf, BufMut, Bytes};
 use twinvol_mirror::{Lane, MAX_MESSAGE_BYTES};
 
 pub const MAX_FRAME_BYTES: usize = 64 << 10;
+/// With the frame that overshoots it, this is about what the peer reads in a turn.
+const BULK_BYTES: usize = 200 << 10;
 const HEADER_BYTES: usize = 4;
 const MOST_FORESEEN_BYTES: usize = 2 << 20;
 const LANES: usize = Lane::Bulk as usize + 1;
@@ -111,11 +113,11 @@ impl Outbox {
         while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
     }
 
-    /// Adds one frame of resync, unless something more urgent is waiting.
+    /// Adds a few frames of resync, unless something more urgent is waiting.
     pub fn take_bulk(&mut self, out: &mut Vec<u8>) {
         let [control, writes, bulk] = &mut self.lanes;
         if control.unsent.is_empty() && writes.unsent.is_empty() {
-            bulk.take_frame(Lane::Bulk as u8, out);
+            while out.len() < BULK_BYTES && bulk.take_frame(Lane::Bulk as u8, out) {}
         }
     }
 }
@@ -244,7 +246,7 @@ mod tests {
 
     #[test]
     fn a_heartbeat_overtakes_resync_that_is_half_sent() {
-        let bulk: Bytes = (0..=250).cycle().take(200_000).collect();
+        let bulk: Bytes = (0..=250).cycle().take(400_000).collect();
         let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
         outbox.push(Lane::Bulk, vec![bulk.slice(..7), Bytes::new(), bulk.slice(7..)]);
         outbox.push(Lane::Bulk, vec![]);

@@ -210,7 +210,7 @@ impl Link {
         }
     }
 
-    /// Sends one frame of resync. More would hold up the next turn, and the clients with it.
+    /// Sends one write of resync. More would hold up the next turn, and the clients with it.
     pub(crate) fn send_bulk(&mut self) {
         self.send_once(Outbox::take_bulk);
     }

@@ -3,13 +3,13 @@
 /// One small batch at a time is still too much for 300 pairs on one switch. The least is 1.2 MB/s.
 const TRICKLE: std::ops::RangeInclusive<u32> = 20..=300;
 const TRICKLE_STEP: u32 = 10;
-const MAX_WINDOW: usize = 64;
+const MAX_WINDOW: usize = 192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
     /// Small batches a second, one at a time.
     Trickle(u32),
-    /// Batches under way at once.
+    /// So many *lots* under way at once. A batch is one lot, or in a wide window, several.
     Window(usize),
 }
 
@@ -37,6 +37,13 @@ impl Pace {
             Pace::Trickle(rate) if rate >= *TRICKLE.end() => Pace::Window(1),
             Pace::Trickle(rate) => Pace::Trickle(rate + TRICKLE_STEP),
             Pace::Window(window) => Pace::Window(window + 1).min(Pace::FASTEST),
+        }
+    }
+
+    pub(super) fn quickened(self) -> Pace {
+        match self {
+            Pace::Window(window) => Pace::Window(window + window / 4).faster(),
+            Pace::Trickle(_) => self.faster(),
         }
     }
 
