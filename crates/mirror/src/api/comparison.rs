@@ -13,6 +13,10 @@ pub struct Comparison {
     pub rule: Rule,
     pub(crate) divergence: DivergenceId,
     pub(crate) sides: [Side; 2],
+    /// A side whose marks prove nothing names every block with data. Of those it is shown only with the
+    /// ones that may differ, which are in one of these sets.
+    pub(crate) marks_hold: [bool; 2],
+    pub(crate) may_differ: [BlockSet; 2],
     /// What each node has yet to fetch of the other's volume.
     pub(crate) missing_blocks: [u64; 2],
     /// Why the volume is exclusive, if it is.
@@ -61,7 +65,13 @@ pub struct Preview {
 impl Comparison {
     /// In the order of the nodes' names.
     pub fn sides(&self) -> [Side; 2] {
-        self.sides.clone()
+        let mut sides = self.sides.clone();
+        for (side, _) in sides.iter_mut().zip(self.marks_hold).filter(|(_, hold)| !hold) {
+            let [differing, missing] =
+                self.may_differ.each_ref().map(|it| side.changed.intersection(it));
+            side.changed = differing.union(&missing);
+        }
+        sides
     }
 
     pub fn divergence(&self) -> DivergenceId {
@@ -89,8 +99,8 @@ impl Comparison {
     }
 
     pub fn preview(&self, resolution: &Resolution) -> Result<Preview, Refusal> {
-        let won = self.check(resolution)?;
-        let (winner, loser) = (&self.sides[won], &self.sides[1 - won]);
+        let (won, sides) = (self.check(resolution)?, self.sides());
+        let (winner, loser) = (&sides[won], &sides[1 - won]);
         let holders = [(loser, true), (winner, resolution.merge)].into_iter();
         let holder = holders
             .filter(|(side, switches)| side.holds && *switches)

@@ -33,14 +33,6 @@ impl Session {
             return Err(Refusal::NoSpace);
         }
         let pulse = self.peers_pulse.unwrap_or_default();
-        // Marks that prove nothing name every block with data. Only those that may differ are shown.
-        let shown = |changed: &BlockSet, standing: &Standing| {
-            if standing.changed_covers_volume {
-                return changed.clone();
-            }
-            let missing = changed.intersection(versions.set(Set::Missing(replica)));
-            changed.intersection(differing).union(&missing)
-        };
         let side =
             |node: &str, standing: &Standing, (clients, holds), changed: &BlockSet, last| Side {
                 node: node.to_owned(),
@@ -48,7 +40,7 @@ impl Session {
                 holds,
                 is_old_disk: standing.fitness < Fitness::Current || standing.has_moved,
                 is_promoted: false,
-                changed: shown(changed, standing),
+                changed: changed.clone(),
                 first_write_unix_seconds: standing.wrote.and_then(|first| first.unix_seconds),
                 last_write_unix_seconds: last,
             };
@@ -84,7 +76,9 @@ impl Session {
             let generation = node.wrote.map_or(0, |first| first.generation);
             if node.fitness == Fitness::Outdated { !generation } else { generation }
         });
+        let mut marks_hold = [ours, theirs].map(|it| it.changed_covers_volume);
         if !is_first {
+            marks_hold.reverse();
             sides.reverse();
             missing_blocks.reverse();
             ids.reverse();
@@ -107,6 +101,8 @@ impl Session {
             rule: verdict.rule(),
             divergence,
             sides,
+            marks_hold,
+            may_differ: [differing, versions.set(Set::Missing(replica))].map(BlockSet::clone),
             missing_blocks,
             exclusive,
             obstacle,
