@@ -2,7 +2,7 @@
 //! warns: all is well until everything stalls for 30 ms. So each time that too many writes are slow,
 //! a ceiling is put at half the pace, and it lifts only as fast writes make up for them.
 //!
-//! A pace that is halved after each speed-up stays at one batch at a time, so noise alone does not
+//! The ceiling is never below one batch at a time, so noise alone does not
 //! make a resync trickle. Letting it go lower was no better: see `journal/ceiling.md`.
 //!
 //! It outlives a link, so that forty flaps do not find the same limit forty times.
@@ -21,6 +21,8 @@ const MEAN_OF: u32 = 1024;
 /// of the writes in this long.
 const OVERDRAFT: (u32, Duration) = (500, Duration::from_millis(300));
 const MAX_OVERDRAFTS: u32 = 4;
+/// One stall makes writes slow for several epochs, and so does the backlog that it leaves.
+const ONE_STALL: Duration = Duration::from_millis(200);
 /// The ceiling lifts a step after this many writes, or else after this long.
 const LIFT_AFTER: (u32, Duration) = (250, Duration::from_secs(1));
 
@@ -37,6 +39,7 @@ pub(crate) struct Tail {
     usual_at_ceiling: Duration,
     writes_at_ceiling: u32,
     last_step: Duration,
+    next_cut: Duration,
 }
 
 impl Tail {
@@ -78,7 +81,11 @@ impl Tail {
         self.debt = self.debt.min(overdraft.saturating_mul(MAX_OVERDRAFTS));
         let before = std::mem::replace(&mut self.debt_before_epoch, self.debt);
         if self.debt > overdraft.max(before) {
-            if self.ceiling.replace(pace.halved()).is_none() {
+            if now < self.next_cut {
+                return;
+            }
+            self.next_cut = now + ONE_STALL;
+            if self.ceiling.replace(pace.halved().max(Pace::Window(1))).is_none() {
                 self.usual_at_ceiling = self.usual.unwrap_or_default();
             }
         } else if self.writes_at_ceiling < LIFT_AFTER.0 && now < self.last_step + LIFT_AFTER.1 {
