@@ -11,7 +11,19 @@ use crate::entry::overlap;
 use crate::page::{self, Key};
 use crate::{BlockSet, VersionId};
 
+/// 4 MiB. With so many trims and shares among the recent changes, the sweep takes them at once.
+const MANY_RUNS: u64 = 1 << 18;
+
 impl Contents {
+    pub(crate) fn has_many_runs(&self) -> bool {
+        self.recent.counts.runs > MANY_RUNS
+    }
+
+    /// Trims and shares take memory until they are swept. Whoever has many more to log should wait.
+    pub fn has_too_many_runs(&self) -> bool {
+        self.recent.counts.runs > 4 * MANY_RUNS
+    }
+
     /// At most so many of these blocks hold data, in any version.
     fn most_data_in(&self, blocks: Range<u32>) -> u64 {
         let rows = self.directory.keys(blocks.clone()).map(|key| page::most_rows(key, &blocks));

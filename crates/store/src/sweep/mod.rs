@@ -235,7 +235,8 @@ impl Sweep {
         }
         if let Some(logged) = it.wanted.filter(|_| it.cursor.is_none())
             && (parts.now >= *it.due.get_or_insert(parts.now + parts.paging.tidy_after)
-                || (self.is_awaited && logged <= parts.commits.vouched.at))
+                || ((self.is_awaited || parts.contents.has_many_runs())
+                    && logged <= parts.commits.vouched.at))
         {
             (it.cursor, it.due) = (Some(0), None);
             it.wanted.take_if(|_| logged <= parts.commits.vouched.at);
