@@ -12,7 +12,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use twinvol_host::disk::Files;
 use twinvol_rig::{Node, PATIENCE, Side, join};
-use twinvol_store::{BlockSet, Forgery, Set, Tuning, VersionId};
+use twinvol_store::{BlockSet, CHUNK_BLOCKS, Forgery, Set, Tuning, VersionId};
 
 use crate::load::{BLOCK_BYTES, Endpoint};
 use crate::setup::{Depot, Subject, bytes_of};
@@ -89,10 +89,27 @@ impl Past {
 /// About `count` of so many blocks, at random.
 #[expect(clippy::cast_possible_truncation, reason = "rounds a gap down")]
 pub(crate) fn drawn(count: u64, blocks: u32, seed: u64) -> BlockSet {
+    let in_256 = (count * 256).div_ceil(blocks.into());
+    if (32..256).contains(&in_256) {
+        return dense(in_256, blocks, Rng::with_seed(seed));
+    }
     let (mut rng, miss) = (Rng::with_seed(seed), (1.0 - count as f64 / f64::from(blocks)).max(0.0));
     let mut gap = move || ((1.0 - rng.f64()).ln() / miss.ln()) as u32;
     let all = std::iter::successors(Some(gap()), |it| it.checked_add(gap())?.checked_add(1));
     all.take_while(|&it| count > 0 && it < blocks).collect()
+}
+
+/// Each bit of the chance halves it, or halves its distance from one, for 64 blocks at a time.
+fn dense(in_256: u64, blocks: u32, mut rng: Rng) -> BlockSet {
+    let mut step = |word: u64, bit: u32| match in_256 >> bit & 1 {
+        0 => word & rng.u64(..),
+        _ => word | rng.u64(..),
+    };
+    let chunks = (0..blocks).step_by(CHUNK_BLOCKS as usize).map(|first| {
+        let words = (0..CHUNK_BLOCKS.min(blocks - first) / 64).map(|_| (0..8).fold(0, &mut step));
+        BlockSet::from_bits(first, &Vec::from_iter(words.flat_map(u64::to_le_bytes)))
+    });
+    chunks.fold(BlockSet::new(), |all, chunk| all.union(&chunk))
 }
 
 /// A stopped node's store.

@@ -42,6 +42,14 @@ impl BlockSet {
         BlockSet { chunks: BTreeMap::new(), len: 0 }
     }
 
+    /// A bit for each block from `first` on, lowest first. They lie within one chunk.
+    pub fn from_bits(first: u32, bits: &[u8]) -> BlockSet {
+        assert!((first % CHUNK_BLOCKS) as usize + 8 * bits.len() <= CHUNK_BLOCKS as usize);
+        let mut set = BlockSet::new();
+        set.put(first / CHUNK_BLOCKS, Arc::new(RoaringBitmap::from_lsb0_bytes(first, bits).into()));
+        set
+    }
+
     pub fn len(&self) -> u64 {
         self.len
     }

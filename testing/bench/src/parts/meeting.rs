@@ -1,5 +1,6 @@
 //! What clients wait for when the link returns after a long cut, after a flap, and after a second long
 //! cut on top of the unfinished fetch. The marks are [forged](crate::forged), and the resync is paused.
+//! Other pairs, whose replicas are forged whole, go on to the switch.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use twinvol_rig::{Node, PATIENCE, Side};
 use twinvol_store::{BlockSet, Forgery, Set};
 
+use super::switch::{RESOLVE, meet_but_do_not_switch};
 use crate::forged::{self, Past, Split, drawn, metadata_bytes};
 use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, check, now};
 use crate::report::Measure::{self, Lower};
@@ -17,7 +19,7 @@ use crate::setup::{Depot, Subject, VOLUME_BYTES};
 pub(crate) const TO_FETCH: Measure = Lower("link to first claim, s");
 pub(crate) const WAITS: [Measure; 2] = [Lower("longest read, ms"), Lower("longest write, ms")];
 pub(crate) const RSS: Measure = Lower("peak RSS so far, MiB");
-pub(crate) const OCCASIONS: [&str; 3] = ["cut", "flap", "second cut"];
+pub(crate) const OCCASIONS: [&str; 5] = ["cut", "flap", "second cut", "switch", "merge"];
 
 /// Of reads, and of writes, on each node.
 const RATE: u32 = 2000;
@@ -36,6 +38,9 @@ pub(crate) struct Args {
     /// Forge the whole map of 4 TiB too. There is then no second cut
     #[arg(long)]
     pub mapped: bool,
+    /// Merge too, which takes minutes at 500 million
+    #[arg(long)]
+    pub merge: bool,
 }
 
 pub(crate) fn row(millions: u64, sides: u8, occasion: &str) -> String {
@@ -48,34 +53,57 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         for &sides in &args.sides {
             let writers = &Side::BOTH[..sides.into()];
             let bytes = if args.mapped { metadata_bytes(VOLUME_BYTES) } else { 1 << 30 };
-            let depot = subject.depot(VOLUME_BYTES, bytes)?;
-            let past = Past::of(if sides == 1 { Split::Ahead } else { Split::Both });
-            for (number, occasion) in (0..).zip(OCCASIONS).take(3 - usize::from(args.mapped)) {
-                forged::live_through(&depot, &past)?;
-                if occasion != "flap" {
-                    lengthen_cut(&depot, args, millions, writers, number)?;
+            let mut depot = None;
+            for (number, occasion) in (0..).zip(OCCASIONS) {
+                match occasion {
+                    "second cut" if args.mapped => continue,
+                    "merge" if !args.merge || sides == 1 => continue,
+                    "flap" | "second cut" => {}
+                    _ => {
+                        drop(depot.take());
+                        depot = Some(subject.depot(VOLUME_BYTES, bytes)?);
+                    }
                 }
-                let row = row(millions, sides, occasion);
-                meet(&depot, writers, number, &row, sheet).context(row)?;
+                let (depot, row) =
+                    (depot.as_ref().context("no pair")?, row(millions, sides, occasion));
+                cut(depot, args, millions, writers, number)?;
+                meet(depot, writers, number, &row, sheet).context(row)?;
             }
         }
     }
     Ok(())
 }
 
-fn lengthen_cut(
-    depot: &Depot,
-    args: &Args,
-    millions: u64,
-    writers: &[Side],
-    seed: u64,
-) -> Result<()> {
+fn ends_level(occasion: u8) -> bool {
+    matches!(OCCASIONS[usize::from(occasion)], "switch" | "merge")
+}
+
+fn cut(depot: &Depot, args: &Args, millions: u64, writers: &[Side], occasion: u8) -> Result<()> {
+    let split = match writers {
+        [_] => Split::Ahead,
+        _ if ends_level(occasion) => Split::Fetched,
+        _ => Split::Both,
+    };
+    forged::live_through(depot, &Past::of(split))?;
+    if split == Split::Ahead && ends_level(occasion) {
+        meet_but_do_not_switch(depot);
+        depot.pair.separate();
+    } else if OCCASIONS[usize::from(occasion)] == "flap" {
+        return Ok(());
+    }
     forged::forge(depot, |side, store| {
-        let count = if writers.contains(&side) { millions * 1_000_000 } else { 0 };
-        let blocks = drawn(count, store.blocks, seed + side.index() as u64);
-        let marks = [Set::Changed(store.volume), Set::Unsent].map(|set| (set, blocks.clone()));
+        let changed_by = |side: Side| {
+            let count = if writers.contains(&side) { millions * 1_000_000 } else { 0 };
+            drawn(count, store.blocks, u64::from(occasion) + side.index() as u64)
+        };
+        let ours = changed_by(side);
+        let second = match store.others.first() {
+            _ if !ends_level(occasion) => Some((Set::Unsent, ours.clone())),
+            replica => replica.map(|&it| (Set::Changed(it), changed_by(side.other()))),
+        };
+        let marks = [(Set::Changed(store.volume), ours)].into_iter().chain(second).collect();
         let common = if args.mapped { (0..store.blocks).into() } else { BlockSet::new() };
-        Ok(Forgery { common, marks: marks.into(), ..Forgery::default() })
+        Ok(Forgery { common, marks, ..Forgery::default() })
     })
 }
 
@@ -92,12 +120,12 @@ fn watch<'a>(node: &'a Node, words: &'a str) -> impl Fn() -> Result<Duration> + 
     }
 }
 
-fn meet(depot: &Depot, writers: &[Side], number: u64, row: &str, sheet: &mut Sheet) -> Result<()> {
+fn meet(depot: &Depot, writers: &[Side], occasion: u8, row: &str, sheet: &mut Sheet) -> Result<()> {
     let pair = &depot.pair;
     pair.nodes().into_iter().for_each(|node| _ = node.run("resync", &["--pause"]).ok());
     let start = |side: Side, action| {
         // No block is written twice, so no write can hide a loss.
-        let first = (2 * number + side.index() as u64 + 1) << 24;
+        let first = (2 * u64::from(occasion) + side.index() as u64 + 1) << 24;
         let spec = Spec::per_second(RATE).connections(1).action(action).remembered();
         spec.pattern(Pattern::Scattered(first..first + (1 << 24)))
             .start(&Endpoint::volume_of(pair.node(side)))
@@ -123,11 +151,23 @@ fn meet(depot: &Depot, writers: &[Side], number: u64, row: &str, sheet: &mut She
         pair.a.run("diff", &[]).ok();
         sheet.put(row, Lower("diff, s"), (now() - asked_at).as_secs_f64());
     }
+    if ends_level(occasion) {
+        let asked_at = now();
+        pair.a.run("resync", &["--resume"]).ok();
+        if writers.len() == 2 {
+            let merges = OCCASIONS[usize::from(occasion)] == "merge";
+            pair.a.run("resolve", &RESOLVE[usize::from(!merges)..]).ok();
+        }
+        depot.reach("connected", reads.first());
+        sheet.put(row, Lower("asked to level, s"), (now() - asked_at).as_secs_f64());
+    }
     sleep(AFTERMATH);
 
     let finish = |loads: Vec<Load>| loads.into_iter().map(Load::finish).collect::<Result<Vec<_>>>();
     let records = [finish(reads)?, finish(writes)?];
-    for (node, record) in pair.nodes().into_iter().zip(&records[1]) {
+    // The part `switch` follows a loser's writes into its copy.
+    let keepers = if ends_level(occasion) { 3 - writers.len() } else { 2 };
+    for (node, record) in pair.nodes().into_iter().zip(&records[1]).take(keepers) {
         check(&node.settings.name, &Endpoint::volume_of(node), record.contents())?;
     }
     for (measure, records) in WAITS.into_iter().zip(records) {

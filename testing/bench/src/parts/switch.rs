@@ -41,7 +41,7 @@ const DISK_BYTES_PER_SLOT: u64 = 48;
 /// Places of [`scatter`], beyond the split's. Each is written once, so no write can hide a loss.
 const TINY_SPLIT: [Range<u64>; 2] = [300_000_000..300_001_000, 300_001_000..300_002_000];
 const LOADS: [Range<u64>; 2] = [400_000_000..700_000_000, 700_000_000..1_000_000_000];
-const RESOLVE: [&str; 5] = ["--merge", "--winner", "a", "--keep-clients", "--yes"];
+pub(super) const RESOLVE: [&str; 5] = ["--merge", "--winner", "a", "--keep-clients", "--yes"];
 /// In the daemon's log.
 const SWITCHED: &str = "the replica is now the volume";
 
@@ -201,7 +201,7 @@ impl Split {
 }
 
 /// Returns the link to a pair of which only a wrote, with the resync paused.
-fn meet_but_do_not_switch(depot: &Depot) {
+pub(super) fn meet_but_do_not_switch(depot: &Depot) {
     for node in depot.pair.nodes() {
         node.run("resync", &["--pause"]).ok();
     }
