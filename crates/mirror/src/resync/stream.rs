@@ -86,7 +86,10 @@ impl Stream {
         let mut picked = Picked::default();
         let Some(claim) = self.claims.front_mut() else { return picked };
         let runs = next_runs(claim, versions.contents(), version, most);
-        let Some(views) = versions.map().load_all(runs.iter().cloned()) else { return picked };
+        let Some(views) = versions.map().load_all(runs.iter().cloned()) else {
+            load_ahead(claim, versions);
+            return picked;
+        };
         views.iter().for_each(|view| picked.add(versions.contents(), version, view));
         let mut taken = runs[0].start..runs[runs.len() - 1].end;
         // A slice of the map may end only roughly where it was asked to.
@@ -100,6 +103,19 @@ impl Stream {
         self.claims.pop_front_if(|claim| claim.is_empty());
         picked
     }
+}
+
+/// Has the map load the pages of the next batches too, so that not each waits for its own.
+fn load_ahead(claim: &BlockSet, versions: &Versions) {
+    /// Most pages hold more blocks than this.
+    const STRIDE: u32 = 256;
+    const MOST_LOOKUPS: usize = 512;
+    let mut next = 0;
+    let blocks = claim.ranges().flat_map(|run| run.step_by(STRIDE as usize));
+    let apart = blocks
+        .filter(|&it| it >= next && std::mem::replace(&mut next, it.saturating_add(STRIDE)) <= it);
+    // The lookup of a single block would read its data too.
+    apart.take(MOST_LOOKUPS).for_each(|it| _ = versions.map().load(it..it.saturating_add(2)));
 }
 
 /// From the front of a claim, as far as about `most` blocks may hold data.
