@@ -41,11 +41,11 @@ fn changes(side: &Value) -> Vec<String> {
 fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
     let pair = depot().cuttable().size_bytes(320 * MIB).start();
     let a = Live::new(&pair.a, Some(mkfs));
-    a.run("mkdir d; for f in same sales of-a of-b d/gone old mode; do echo base >$f; done; touch d/empty; sleep 0.02; touch last");
+    a.run("mkdir d; for f in same sales of-a of-b d/gone old mode saved; do echo base >$f; done; touch d/empty; sleep 0.02; touch last");
     pair.a.run("snapshot", &["mon"]).ok();
     pair.separate();
     let b = Live::new(&pair.b, None);
-    a.run("echo a >>sales; echo a >>of-a; mv old new; chmod 600 mode; touch d/blank");
+    a.run("echo a >>sales; echo a >>of-a; mv old new; echo a >>new; ln of-a link; cp same t; mv t saved; chmod 600 mode; touch d/blank");
     b.run(r"echo b >>sales; echo b >>of-b; rm d/gone d/empty; echo b >$'\e[2J\n\xff'");
     assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "/of-a");
     pair.rejoin("diverged");
@@ -55,7 +55,15 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         let sides = &node.run("diff", &["--files", "--json"]).json()["sides"];
         assert_eq!(
             changes(&sides[0]),
-            ["added /d/blank", "touched /mode", "renamed /new", "written /of-a", "*written /sales"]
+            [
+                "added /d/blank",
+                "added /link",
+                "touched /mode",
+                "renamed /new",
+                "written /of-a",
+                "*written /sales",
+                "written /saved"
+            ]
         );
         assert_eq!(
             changes(&sides[1]),

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use serde::Serialize;
 
-use super::tree::{Entry, Nanos, Tree};
+use super::tree::{Entry, Inode, Nanos, Tree};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,71 +50,43 @@ pub(super) fn alone(Side { tree, since }: &Side) -> Vec<Change<'_>> {
 }
 
 pub(super) fn between(sides: &[Side; 2]) -> [Vec<Change<'_>>; 2] {
-    let twin = |side: usize, it: &Entry| sides[1 - side].tree.get(&it.path);
+    let [a, b] = sides;
     // Whatever both sides have is from before they parted.
-    let shared = sides[0].tree.0.iter().filter_map(|it| match twin(0, it)?.inode {
+    let shared = a.tree.0.iter().filter_map(|it| match b.tree.get(&it.path)?.inode {
         theirs if theirs == it.inode => Some(theirs.changed),
         theirs => (theirs.born == it.inode.born).then_some(theirs.born),
     });
     // A file from the future, by a clock that was once wrong, says nothing.
-    let latest =
-        sides.iter().filter_map(|it| it.since).max().unwrap_or(0).saturating_add(1_000_000_000);
+    let latest = a.since.max(b.since).unwrap_or(0).saturating_add(1_000_000_000);
     let parted = shared.filter(|&time| time <= latest).max().unwrap_or(0);
-    let is_late =
-        |side: usize, time| time > parted && sides[side].since.is_some_and(|it| time >= it);
-
-    let identity = |it: &Entry| (it.inode.number, it.inode.born);
-    let strays = [0, 1].map(|side| {
-        let is_stray =
-            |it: &&Entry| twin(side, it).is_none_or(|twin| identity(twin) != identity(it));
-        HashMap::<_, _>::from_iter(
-            sides[side].tree.0.iter().filter(is_stray).map(|it| (identity(it), it)),
-        )
-    });
     let mut changes = [Vec::new(), Vec::new()];
-    for side in [0, 1] {
-        for ours in &sides[side].tree.0 {
-            let (inode, namesake) = (ours.inode, twin(side, ours));
-            let same = namesake.filter(|it| identity(it) == identity(ours));
-            let moved = strays[1 - side].get(&identity(ours)).copied().filter(|_| same.is_none());
-            let how = match same.or(moved) {
-                Some(theirs) => {
-                    let is_ours = inode != theirs.inode
-                        && (inode.changed >= theirs.inode.changed || is_late(side, inode.changed));
-                    let is_shorter =
-                        inode.bytes < theirs.inode.bytes && is_late(side, inode.modified);
-                    match moved {
-                        Some(_) if is_ours && has_moved(sides, side, ours, theirs) => {
-                            Some(How::Renamed)
-                        }
-                        _ if inode.is_directory => None,
-                        _ if ours.has_new_data || (is_ours && is_shorter) => Some(How::Written),
-                        _ => is_ours.then_some(How::Touched),
-                    }
-                }
-                None => {
-                    let other = &sides[1 - side];
-                    // Its directory would have changed there since.
-                    let may_have_gone = other.since.is_some()
-                        && nearest(&other.tree, &ours.path)
-                            .is_some_and(|it| it.inode.changed >= inode.born);
-                    let is_new =
-                        is_late(side, inode.born) || (ours.has_new_data && inode.born > parted);
-                    if !may_have_gone || (is_new && !ours.has_old_data) {
-                        Some(How::Added)
-                    } else {
-                        changes[1 - side]
-                            .extend(namesake.is_none().then(|| change(ours, How::Removed)));
-                        ours.has_new_data.then_some(How::Written)
-                    }
-                }
-            };
-            let old_path = moved.filter(|_| how == Some(How::Renamed)).map(|it| &*it.path);
-            changes[side].extend(how.map(|how| Change { old_path, ..change(ours, how) }));
+    for (side, (ours, theirs)) in [(a, b), (b, a)].into_iter().enumerate() {
+        let judge = Judge { ours, theirs, parted };
+        let strays = theirs.tree.0.iter().filter(|it| ours.same(it).is_none());
+        let strays = HashMap::<_, _>::from_iter(strays.map(|it| (identity(it), it)));
+        for entry in &ours.tree.0 {
+            if let Some(twin) = theirs.same(entry).or_else(|| strays.get(&identity(entry)).copied())
+            {
+                changes[side].extend(judge.of_shared(entry, twin));
+                continue;
+            }
+            let namesake = theirs.tree.get(&entry.path);
+            if judge.has_added(entry) {
+                let replaces = namesake.is_some_and(|it| !judge.turned().has_added(it));
+                changes[side].push(change(entry, if replaces { How::Written } else { How::Added }));
+            } else {
+                changes[side].extend(entry.has_new_data.then(|| change(entry, How::Written)));
+                changes[1 - side].extend(namesake.is_none().then(|| change(entry, How::Removed)));
+            }
         }
     }
     changes.iter_mut().for_each(|it| it.sort_unstable());
     changes
+}
+
+/// Both sides give out the same inode numbers.
+fn identity(entry: &Entry) -> (u64, Nanos) {
+    (entry.inode.number, entry.inode.born)
 }
 
 /// Its directory and its name.
@@ -122,19 +94,74 @@ fn split(path: &[u8]) -> Option<(&[u8], &[u8])> {
     Some(path.split_at(path.iter().rposition(|&it| it == b'/')?))
 }
 
-/// The innermost directory on this path that the tree has.
-fn nearest<'a>(tree: &'a Tree, path: &[u8]) -> Option<&'a Entry> {
-    std::iter::successors(split(path), |it| split(it.0)).find_map(|it| tree.get(it.0))
+impl Side {
+    /// The other side's file, if it has the same path here.
+    fn same(&self, theirs: &Entry) -> Option<&Entry> {
+        self.tree.get(&theirs.path).filter(|it| identity(it) == identity(theirs))
+    }
+
+    /// The innermost directory on this path that this side has.
+    fn nearest(&self, path: &[u8]) -> Option<Inode> {
+        let mut directories = std::iter::successors(split(path), |it| split(it.0));
+        directories.find_map(|it| Some(self.tree.get(it.0)?.inode))
+    }
 }
 
-/// One file has two paths. It may also be that a directory above it has moved, or the other side moved it.
-fn has_moved(sides: &[Side; 2], side: usize, ours: &Entry, theirs: &Entry) -> bool {
-    let home = |side: usize, it: &Entry| {
-        Some((nearest(&sides[side].tree, &it.path)?.inode, split(&it.path)?.1.to_vec()))
-    };
-    home(side, ours).zip(home(1 - side, theirs)).is_some_and(|((here, name), (there, old_name))| {
+struct Judge<'a> {
+    ours: &'a Side,
+    theirs: &'a Side,
+    /// The sides parted after this.
+    parted: Nanos,
+}
+
+impl<'a> Judge<'a> {
+    fn turned(&self) -> Judge<'a> {
+        Judge { ours: self.theirs, theirs: self.ours, parted: self.parted }
+    }
+
+    fn is_late(&self, time: Nanos) -> bool {
+        time > self.parted && self.ours.since.is_some_and(|since| time >= since)
+    }
+
+    /// For a file that both sides have, under any name.
+    fn of_shared(&self, ours: &'a Entry, theirs: &'a Entry) -> Option<Change<'a>> {
+        let inode = ours.inode;
+        let is_ours = inode != theirs.inode
+            && (inode.changed >= theirs.inode.changed || self.is_late(inode.changed));
+        let is_resized = inode.bytes != theirs.inode.bytes && self.is_late(inode.modified);
+        if is_ours && ours.path != theirs.path && self.has_moved(ours, theirs) {
+            Some(Change { old_path: Some(&theirs.path), ..change(ours, How::Renamed) })
+        } else if inode.is_directory {
+            None
+        } else if ours.has_new_data || (is_ours && is_resized) {
+            Some(change(ours, How::Written))
+        } else {
+            is_ours.then(|| change(ours, How::Touched))
+        }
+    }
+
+    /// Or else a directory above it has moved, or the other side has moved it.
+    fn has_moved(&self, ours: &Entry, theirs: &Entry) -> bool {
+        let (Some(here), Some(there)) =
+            (self.ours.nearest(&ours.path), self.theirs.nearest(&theirs.path))
+        else {
+            return false;
+        };
+        let [name, old_name] = [ours, theirs].map(|it| split(&it.path).map(|it| it.1));
+        let was_only_written = ours.inode.changed == ours.inode.modified
+            && self.turned().is_late(theirs.inode.changed);
         (here.number, name) != (there.number, old_name)
-            && sides[side].since.is_some_and(|it| here.changed >= it)
-            && ours.inode.changed > ours.inode.modified
-    })
+            && here.changed >= self.parted
+            && !was_only_written
+    }
+
+    /// For a name that only this side has. Or else the other has removed it, and so changed its directory.
+    fn has_added(&self, ours: &Entry) -> bool {
+        let Inode { born, changed, links, .. } = ours.inode;
+        let directory = self.theirs.nearest(&ours.path).filter(|_| self.theirs.since.is_some());
+        let is_new = self.is_late(born) || (ours.has_new_data && born > self.parted);
+        directory.is_none_or(|it| it.changed < born.max(self.parted))
+            || (is_new && !ours.has_old_data)
+            || (links > 1 && !ours.inode.is_directory && self.is_late(changed))
+    }
 }

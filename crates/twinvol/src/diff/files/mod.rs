@@ -1,13 +1,11 @@
 //! `twinvol diff --files`: the files that each side changed. It mounts both versions, as `mount` does.
 
 mod changes;
+mod names;
 mod tree;
 
 use std::collections::BTreeSet;
-use std::fmt::Write as _;
 use std::io::{self, BufWriter, Write};
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +18,7 @@ use twinvol_host::directory::Directory;
 use twinvol_store::BlockSet;
 
 use self::changes::{Change, How};
+use self::names::printable;
 use self::tree::{Tree, Written};
 use crate::mount::overlay::{Overlay, Place};
 
@@ -121,10 +120,9 @@ impl Side {
         rustix::mount::unmount(point.path(), UnmountFlags::DETACH)?;
         drop(point);
         let root = root?;
-        let path = PathBuf::from(format!("/proc/self/fd/{}", root.as_raw_fd()));
         let since = tree::nanos(self.first_write_unix_seconds.unwrap_or(0).cast_signed(), 0);
         let tree =
-            Tree::read(&path, &Written { blocks: &self.written, since, start: place.bytes.start })?;
+            Tree::read(&root, &Written { blocks: &self.written, since, start: place.bytes.start })?;
         Ok(changes::Side { tree, since: self.wrote_to(place).then_some(since) })
     }
 }
@@ -165,17 +163,6 @@ fn describe(change: &Change<'_>, place: &Place, both: bool) -> ChangedFile {
         old_path: change.old_path.map(|it| String::from_utf8_lossy(it).into_owned()),
         both,
     }
-}
-
-/// A name must not forge a line, or drive the terminal.
-fn printable(name: &[u8]) -> String {
-    let mut text = String::new();
-    for chunk in name.utf8_chunks() {
-        let valid =
-            chunk.valid().escape_debug().to_string().replace("\\'", "'").replace("\\\"", "\"");
-        write!(text, "{valid}{}", chunk.invalid().escape_ascii()).expect("memory takes it");
-    }
-    text
 }
 
 fn print(output: &mut impl Write, sides: &[SideFiles]) -> io::Result<()> {

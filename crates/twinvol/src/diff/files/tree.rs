@@ -3,15 +3,22 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::sync::Mutex;
+use std::thread;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use fiemap::{Fiemap, FiemapExtentFlags};
+use rustix::fs::{Mode, OFlags};
 use twinvol_admin::report::diff::blocks_of;
 use twinvol_store::{BLOCK_BYTES, BlockSet};
+
+use super::names::printable;
+
+const THREADS: usize = 4;
 
 /// Since 1970.
 pub(super) type Nanos = i64;
@@ -33,6 +40,7 @@ pub(super) struct Inode {
     pub(super) changed: Nanos,
     pub(super) modified: Nanos,
     pub(super) bytes: u64,
+    pub(super) links: u64,
     pub(super) is_directory: bool,
 }
 
@@ -52,21 +60,27 @@ pub(super) fn nanos(seconds: i64, nanos: i64) -> Nanos {
 }
 
 impl Tree {
-    pub(super) fn read(root: &Path, written: &Written<'_>) -> Result<Tree> {
-        let read = |path: &Path, found: io::Result<fs::Metadata>| {
-            let name = &path.as_os_str().as_bytes()[root.as_os_str().len()..];
-            let entry = found.and_then(|found| Entry::read(path, name, &found, written));
-            entry.with_context(|| format!("cannot read {}", super::printable(name)))
-        };
-        let (mut entries, mut unread) = (vec![read(root, root.metadata())?], vec![root.to_owned()]);
-        while let Some(directory) = unread.pop() {
-            for child in fs::read_dir(directory)? {
-                let child = child?;
-                let (path, found) = (child.path(), child.metadata());
-                let entry = read(&path, found)?;
-                unread.extend(entry.inode.is_directory.then_some(path));
-                entries.push(entry);
-            }
+    pub(super) fn read(root: &File, written: &Written<'_>) -> Result<Tree> {
+        let (mut entries, mut level) = (vec![Entry::new([].into(), &root.metadata()?)], 0..1);
+        // A level of the tree at a time, which several threads share.
+        while !level.is_empty() {
+            let unread =
+                Mutex::new(entries[level.clone()].iter().filter(|it| it.inode.is_directory));
+            let read = || {
+                let (mut children, next) = (Vec::new(), || unread.lock().ok()?.next());
+                for Entry { path, .. } in std::iter::from_fn(next) {
+                    read_directory(root, path, written, &mut children).with_context(|| {
+                        format!("cannot read the files in {}/", printable(path))
+                    })?;
+                }
+                Ok(children)
+            };
+            let children: Result<Vec<_>> = thread::scope(|scope| {
+                let readers = [(); THREADS].map(|()| scope.spawn(read));
+                readers.into_iter().map(|it| it.join().expect("it does not panic")).collect()
+            });
+            entries.extend(children?.into_iter().flatten());
+            level = level.end..entries.len();
         }
         entries.sort_unstable_by(|one, other| one.path.cmp(&other.path));
         Ok(Tree(entries))
@@ -77,13 +91,31 @@ impl Tree {
     }
 }
 
+fn read_directory(
+    root: &File,
+    path: &[u8],
+    written: &Written<'_>,
+    into: &mut Vec<Entry>,
+) -> io::Result<()> {
+    let directory = open_in(root, &[b".", path].concat())?;
+    for child in fs::read_dir(format!("/proc/self/fd/{}", directory.as_raw_fd()))? {
+        let child = child?;
+        let (name, found) = (child.file_name(), child.metadata()?);
+        let mut entry = Entry::new([path, b"/", name.as_bytes()].concat().into(), &found);
+        if found.is_file() && found.blocks() > 0 {
+            entry.note_extents(open_in(&directory, name.as_bytes())?, written)?;
+        }
+        into.push(entry);
+    }
+    Ok(())
+}
+
+fn open_in(directory: &File, path: &[u8]) -> io::Result<File> {
+    Ok(rustix::fs::openat(directory, path, OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
 impl Entry {
-    fn read(
-        path: &Path,
-        name: &[u8],
-        found: &fs::Metadata,
-        written: &Written<'_>,
-    ) -> io::Result<Entry> {
+    fn new(path: Box<[u8]>, found: &fs::Metadata) -> Entry {
         let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let inode = Inode {
             number: found.ino(),
@@ -91,23 +123,23 @@ impl Entry {
             changed: nanos(found.ctime(), found.ctime_nsec()),
             modified: nanos(found.mtime(), found.mtime_nsec()),
             bytes: found.len(),
+            links: found.nlink(),
             is_directory: found.is_dir(),
         };
-        let mut entry =
-            Entry { path: name.into(), inode, has_new_data: false, has_old_data: false };
-        if !found.is_file() || found.blocks() == 0 {
-            return Ok(entry);
-        }
+        Entry { path, inode, has_new_data: false, has_old_data: false }
+    }
+
+    fn note_extents(&mut self, file: File, written: &Written<'_>) -> io::Result<()> {
         // Data that is kept in the inode shares its block with other files.
         let no_blocks = FiemapExtentFlags::DATA_INLINE | FiemapExtentFlags::UNWRITTEN;
-        for extent in Fiemap::new(File::open(path)?) {
+        for extent in Fiemap::new(file) {
             let extent = extent?;
             if !extent.fe_flags.intersects(no_blocks) {
                 let first = written.start + extent.fe_physical;
-                entry.note_data(first..first + extent.fe_length, written);
+                self.note_data(first..first + extent.fe_length, written);
             }
         }
-        Ok(entry)
+        Ok(())
     }
 
     fn note_data(&mut self, bytes: Range<u64>, written: &Written<'_>) {
