@@ -78,6 +78,7 @@ fn a_repeated_import_writes_only_what_differs_and_keeps_a_copy_only_of_what_woul
     Record::written(&pair.a, 5..6);
     pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
     passes(&pair.b, &second, 1, 2);
+    assert_eq!(pair.b.count("copy_bytes_sent_total"), 0, "each keeps its own old volume");
     assert_mentions(&pair.b.run("audit", &[]).ok(), "imported 32");
     pair.a.run("verify", &[]).ok();
 }
@@ -163,4 +164,34 @@ fn an_import_that_is_killed_changes_nothing_and_one_in_a_cut_reaches_the_other_n
     pair.rejoin("connected");
     assert_equal(&new, &pair.b.read_only_uri());
     sale.assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "a")), "the copy");
+}
+
+#[test]
+fn an_import_in_a_cut_overwrites_no_sale_of_the_other_node() {
+    let pair = depot().cuttable().size_bytes(SMALL).start();
+    let new = image(&pair, "new", MIB);
+    pair.separate();
+    let sale = Record::written(&pair.b, 5..6);
+    import(&pair.a, &new).ok();
+    pair.rejoin("diverged");
+    wait_for_clients(&pair.a, &[]);
+    assert_mentions(&import(&pair.a, &new).refused(), "lacks writes");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    assert_equal(&new, &pair.b.read_only_uri());
+    sale.assert_in(&mut open_copy(&pair.a, &copy_of(&pair.a, "b")), "the copy");
+}
+
+#[test]
+fn an_image_that_has_no_room_beside_the_volume_is_refused_and_gives_its_room_back() {
+    let disk = Mount::small(256 * MIB);
+    let pair = depot().dir(twinvol_rig::Side::A, disk.join("a")).start();
+    let mut sales = Record::written(&pair.a, 0..10);
+    wait_for_clients(&pair.a, &[]);
+    let script = format!("yes | {BINARY} import \"$0\" - --yes");
+    let refusal = run(tied_command("sh").args(["-c", &script]).arg(&pair.a.settings.dir)).refused();
+    assert_mentions(&refusal, "no room for the image");
+    pair.wait_for("connected");
+    sales.write(&pair.a, 10..8192);
+    sales.assert_on(&pair.b);
 }
