@@ -45,7 +45,8 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
     pair.a.run("snapshot", &["mon"]).ok();
     pair.separate();
     let b = Live::new(&pair.b, None);
-    a.run("echo a >>sales; echo a >>of-a; mv old new; echo a >>new; ln of-a link; cp same t; mv t saved; chmod 600 mode; touch d/blank");
+    // It all stays in the cache until a later second than that of the files' times.
+    a.run("echo a >>sales; echo a >>of-a; mv old new; echo a >>new; ln of-a link; cp same t; mv t saved; chmod 600 mode; touch d/blank; sleep 1");
     b.run(r"echo b >>sales; echo b >>of-b; rm d/gone d/empty; echo b >$'\e[2J\n\xff'");
     assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "/of-a");
     pair.rejoin("diverged");

@@ -39,11 +39,14 @@ fn change(entry: &Entry, how: How) -> Change<'_> {
 }
 
 /// Without the other side's tree, nothing shows what was removed.
-pub(super) fn alone(Side { tree, since }: &Side) -> Vec<Change<'_>> {
+pub(super) fn alone(side @ Side { tree, since }: &Side) -> Vec<Change<'_>> {
     let is_late = |time| since.is_some_and(|since| time >= since);
     let how = |it: &Entry| match it {
-        _ if is_late(it.inode.born) && !it.has_old_data && !it.path.is_empty() => Some(How::Added),
+        _ if is_late(it.inode.born) && !it.path.is_empty() => Some(How::Added),
         _ if it.has_new_data => Some(How::Written),
+        _ if it.may_have_new_data && side.may_have_written_alone(it.inode.modified) => {
+            Some(How::Written)
+        }
         _ => (is_late(it.inode.changed) && !it.inode.is_directory).then_some(How::Touched),
     };
     tree.0.iter().filter_map(|it| Some(change(it, how(it)?))).collect()
@@ -95,6 +98,11 @@ fn split(path: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 impl Side {
+    /// Linux keeps a change in its cache for up to 35 s.
+    fn may_have_written_alone(&self, changed: Nanos) -> bool {
+        self.since.is_some_and(|since| changed >= since - 35_000_000_000)
+    }
+
     /// The other side's file, if it has the same path here.
     fn same(&self, theirs: &Entry) -> Option<&Entry> {
         self.tree.get(&theirs.path).filter(|it| identity(it) == identity(theirs))
@@ -123,17 +131,23 @@ impl<'a> Judge<'a> {
         time > self.parted && self.ours.since.is_some_and(|since| time >= since)
     }
 
+    fn may_be_late(&self, time: Nanos) -> bool {
+        time > self.parted && self.ours.may_have_written_alone(time)
+    }
+
     /// For a file that both sides have, under any name.
     fn of_shared(&self, ours: &'a Entry, theirs: &'a Entry) -> Option<Change<'a>> {
         let inode = ours.inode;
         let is_ours = inode != theirs.inode
             && (inode.changed >= theirs.inode.changed || self.is_late(inode.changed));
-        let is_resized = inode.bytes != theirs.inode.bytes && self.is_late(inode.modified);
+        let seems_written = (ours.may_have_new_data
+            || (is_ours && inode.bytes != theirs.inode.bytes))
+            && self.may_be_late(inode.modified);
         if is_ours && ours.path != theirs.path && self.has_moved(ours, theirs) {
             Some(Change { old_path: Some(&theirs.path), ..change(ours, How::Renamed) })
         } else if inode.is_directory {
             None
-        } else if ours.has_new_data || (is_ours && is_resized) {
+        } else if ours.has_new_data || seems_written {
             Some(change(ours, How::Written))
         } else {
             is_ours.then(|| change(ours, How::Touched))
@@ -159,9 +173,9 @@ impl<'a> Judge<'a> {
     fn has_added(&self, ours: &Entry) -> bool {
         let Inode { born, changed, links, .. } = ours.inode;
         let directory = self.theirs.nearest(&ours.path).filter(|_| self.theirs.since.is_some());
-        let is_new = self.is_late(born) || (ours.has_new_data && born > self.parted);
         directory.is_none_or(|it| it.changed < born.max(self.parted))
-            || (is_new && !ours.has_old_data)
-            || (links > 1 && !ours.inode.is_directory && self.is_late(changed))
+            || (self.may_be_late(born) && !ours.has_old_data)
+            || (ours.has_new_data && !ours.has_old_data && born > self.parted)
+            || (links > 1 && !ours.inode.is_directory && self.may_be_late(changed))
     }
 }

@@ -121,8 +121,7 @@ impl Side {
         drop(point);
         let root = root?;
         let since = tree::nanos(self.first_write_unix_seconds.unwrap_or(0).cast_signed(), 0);
-        let tree =
-            Tree::read(&root, &Written { blocks: &self.written, since, start: place.bytes.start })?;
+        let tree = Tree::read(&root, &Written { blocks: &self.written, start: place.bytes.start })?;
         Ok(changes::Side { tree, since: self.wrote_to(place).then_some(since) })
     }
 }

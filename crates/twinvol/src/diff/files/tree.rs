@@ -29,7 +29,9 @@ pub(super) struct Entry {
     pub(super) inode: Inode,
     /// Some of its data is in blocks that this side wrote,
     pub(super) has_new_data: bool,
-    /// and some is in others.
+    /// or may be, since a file system with smaller blocks puts several files in one of ours,
+    pub(super) may_have_new_data: bool,
+    /// and some that it shares with no other file is not.
     pub(super) has_old_data: bool,
 }
 
@@ -47,7 +49,6 @@ pub(super) struct Inode {
 /// What one side wrote.
 pub(super) struct Written<'a> {
     pub(super) blocks: &'a BlockSet,
-    pub(super) since: Nanos,
     /// The byte of the volume at which the file system begins.
     pub(super) start: u64,
 }
@@ -126,7 +127,7 @@ impl Entry {
             links: found.nlink(),
             is_directory: found.is_dir(),
         };
-        Entry { path, inode, has_new_data: false, has_old_data: false }
+        Entry { path, inode, has_new_data: false, may_have_new_data: false, has_old_data: false }
     }
 
     fn note_extents(&mut self, file: File, written: &Written<'_>) -> io::Result<()> {
@@ -136,13 +137,17 @@ impl Entry {
             let extent = extent?;
             if !extent.fe_flags.intersects(no_blocks) {
                 let first = written.start + extent.fe_physical;
-                self.note_data(first..first + extent.fe_length, written);
+                self.note_data(
+                    first..first + extent.fe_length,
+                    extent.fe_flags.contains(FiemapExtentFlags::SHARED),
+                    written,
+                );
             }
         }
         Ok(())
     }
 
-    fn note_data(&mut self, bytes: Range<u64>, written: &Written<'_>) {
+    fn note_data(&mut self, bytes: Range<u64>, is_shared: bool, written: &Written<'_>) {
         let touched = blocks_of(&bytes);
         let [head, tail] =
             [bytes.start, bytes.end].map(|it| !it.is_multiple_of(BLOCK_BYTES as u64));
@@ -150,9 +155,8 @@ impl Entry {
         let own = first..(touched.end - u32::from(tail)).max(first);
         let (own_new, new) =
             (written.blocks.count(own.clone()), written.blocks.count(touched.clone()));
-        // A file system with smaller blocks puts several files in one of ours.
-        let new = if self.inode.modified >= written.since { new } else { own_new };
-        self.has_new_data |= new > 0;
-        self.has_old_data |= new < touched.len() as u64;
+        self.has_new_data |= own_new > 0;
+        self.may_have_new_data |= new > 0;
+        self.has_old_data |= new < touched.len() as u64 && !is_shared;
     }
 }
