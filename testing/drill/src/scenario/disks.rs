@@ -166,12 +166,14 @@ pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
     let mut write = |byte| {
         offsets.iter().try_for_each(|&at| client.write(at, &vec![byte; CHUNK_BYTES as usize]))
     };
+    // Or its log would grow with this burst, and later be room for the replica.
+    let disk = &stage.depot.disks[target];
+    disk.fill_leaving((CHUNKS + 64) << 20)?;
     write(1)?;
     stage.linger(200..300);
     stage.kill(target)?;
     write(2)?;
     Cast { both_write: false, ..*cast }.begin(stage);
-    let disk = &stage.depot.disks[target];
     stage.recorder.event(What::DiskFault(target), || disk.fill())?;
     stage.start(target);
     stage.load.read_on(target, true);
