@@ -5,13 +5,34 @@ use std::thread::{self};
 use std::time::Duration;
 
 use anyhow::Result;
-use twinvol_rig::nbd::Client;
+use twinvol_rig::nbd::{self, Client, Request};
 use twinvol_rig::{PATIENCE, RaiseOnDrop};
 
 use super::{Condition, Stage};
 use crate::depot::Depot;
 use crate::disk::{Disk, Health, Unflushed};
 use crate::record::{NEVER, Node, State, Time, What, peer};
+
+fn write_much_data(client: &mut Client, offset: u64) -> nbd::Result<()> {
+    client.write(offset, &vec![1; 1 << 20])
+}
+
+/// A snapshot is due once the journal is long, and data alone would take a GiB for that.
+fn write_many_records(client: &mut Client, first: u64) -> nbd::Result<()> {
+    write_much_data(client, first)?;
+    let ((sender, receiver), blocks) = (client.halves(), (0..256).step_by(2));
+    for _ in 0..8 {
+        for block in blocks.clone() {
+            sender.queue(
+                block,
+                Request::WriteZeroes { offset: first + block * 4096, length: 4096 },
+            )?;
+        }
+        sender.push()?;
+        blocks.clone().try_for_each(|_| receiver.receive().map(drop))?;
+    }
+    Ok(())
+}
 
 impl Stage<'_> {
     /// The nodes lose power together, mostly in the middle of a flush. They are left stopped.
@@ -84,7 +105,8 @@ impl Stage<'_> {
         let (client, flushes) = (self.client(writer)?, self.rng.borrow_mut().u32(..3));
         disk.hang_after_write_to(&files, 0..if snapshot { 1 } else { u64::MAX }, flushes)?;
         let aim = if snapshot { "a checkpoint's snapshot" } else { "a checkpoint's journal" };
-        self.flood_until_power_loss(client, victim, aim)
+        let flood = if snapshot { write_many_records } else { write_much_data };
+        self.flood_until_power_loss(client, flood, victim, aim)
     }
 
     /// The same within a few flushes of a write by its sweep: before that is synced, before it is
@@ -95,18 +117,22 @@ impl Stage<'_> {
         let flushes = self.rng.borrow_mut().u32(..most);
         self.depot.disks[victim].hang_after_sweep(&data, to_map, flushes)?;
         let aim = if to_map { "the sweep's map" } else { "the sweep's data" };
-        self.flood_until_power_loss(client, victim, aim)
+        self.flood_until_power_loss(client, write_much_data, victim, aim)
     }
 
     /// `victim`'s disk is set to hang.
-    fn flood_until_power_loss(&self, mut client: Client, victim: Node, aim: &str) -> Result<()> {
+    fn flood_until_power_loss(
+        &self,
+        mut client: Client,
+        flood: fn(&mut Client, u64) -> nbd::Result<()>,
+        victim: Node,
+        aim: &str,
+    ) -> Result<()> {
         let (disk, offset) = (&self.depot.disks[victim], self.depot.area.spare().start);
         let done = &AtomicBool::new(false);
         thread::scope(|scope| {
             let _stop = RaiseOnDrop(done);
-            scope.spawn(move || {
-                while !done.load(Relaxed) && client.write(offset, &vec![1; 1 << 20]).is_ok() {}
-            });
+            scope.spawn(move || while !done.load(Relaxed) && flood(&mut client, offset).is_ok() {});
             let hit = disk.wait_until_hung(PATIENCE / 3);
             done.store(true, Relaxed);
             self.reach(match hit {
