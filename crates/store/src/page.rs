@@ -81,7 +81,68 @@ fn data_in(bytes: &[u8]) -> Option<Data> {
 }
 
 /// Adds the items of these blocks. `None`: no [`Packer`] has made this.
-pub(crate) fn decode(mut body: &[u8], wanted: &Range<u32>, out: &mut Vec<Item>) -> Option<()> {
+pub(crate) fn decode(body: &[u8], wanted: &Range<u32>, out: &mut Vec<Item>) -> Option<()> {
+    decode_with(body, wanted, out, |run, out| out.extend(run.items()))
+}
+
+/// The same for the blocks of `touched`, whose ranges are sorted by their starts. Most other rows go to
+/// `runs` instead, since a visit changes five rows in a thousand and copies the rest.
+pub(crate) fn decode_around<'a>(
+    body: &'a [u8],
+    (wanted, mut touched): (&Range<u32>, &[Range<u32>]),
+    out: &mut Vec<Item>,
+    runs: &mut Vec<Run<'a>>,
+) -> Option<()> {
+    decode_with(body, wanted, out, |mut run, out| {
+        // That one's row may have more items.
+        let last = run.end().saturating_sub(1);
+        while run.first < last {
+            while touched.first().is_some_and(|it| it.end <= run.first) {
+                touched = &touched[1..];
+            }
+            let next = touched.first().cloned().unwrap_or(last..last);
+            runs.push(run.take_until(next.start.min(last)));
+            out.extend(run.take_until(next.end.min(last)).items());
+        }
+        out.extend(run.items());
+    })
+}
+
+/// Neighbouring blocks, each at home in the slot `block + shift`.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub(crate) first: u32,
+    shift: u64,
+    checksums: &'a [[u8; 4]],
+}
+
+impl<'a> Run<'a> {
+    fn end(&self) -> u32 {
+        self.first + narrow(self.checksums.len())
+    }
+
+    fn take_until(&mut self, block: u32) -> Run<'a> {
+        let (checksums, rest) = self.checksums.split_at(block.saturating_sub(self.first) as usize);
+        let taken = Run { checksums, ..*self };
+        (self.first, self.checksums) = (taken.end(), rest);
+        taken
+    }
+
+    fn items(self) -> impl Iterator<Item = Item> {
+        (self.first..self.end()).zip(self.checksums).map(move |(block, &checksum)| {
+            let at = Location::Home(Slot(self.shift.wrapping_add(block.into())));
+            let data = Some(Data { at, checksum: u32::from_le_bytes(checksum) });
+            Item { block, holder: Holder::Most, data }
+        })
+    }
+}
+
+fn decode_with<'a>(
+    mut body: &'a [u8],
+    wanted: &Range<u32>,
+    out: &mut Vec<Item>,
+    mut take_run: impl FnMut(Run<'a>, &mut Vec<Item>),
+) -> Option<()> {
     let (mut next, mut shift) = (0u32, 0u64);
     while let Some((&code, mut rest)) = body.split_first().filter(|_| next <= wanted.end) {
         match code {
@@ -103,17 +164,21 @@ pub(crate) fn decode(mut body: &[u8], wanted: &Range<u32>, out: &mut Vec<Item>) 
                 let width = if code < LIST { 4 } else { DATA_BYTES };
                 let (all, found) =
                     (rest.split_off(..blocks.len() * width)?, overlap(&blocks, wanted));
-                let each = all.chunks_exact(width).skip((found.start - blocks.start) as usize);
-                out.extend(found.zip(each).map(|(block, bytes)| {
-                    let data = match bytes.try_into() {
-                        Ok(checksum) => Some(Data {
-                            at: Location::Home(Slot(shift.wrapping_add(block.into()))),
-                            checksum: u32::from_le_bytes(checksum),
-                        }),
-                        Err(_) => data_in(bytes),
-                    };
-                    Item { block, holder: Holder::Most, data }
-                }));
+                let skipped = (found.start - blocks.start) as usize * width;
+                let bytes = all.get(skipped..skipped + found.len() * width).unwrap_or_default();
+                if code < LIST {
+                    take_run(
+                        Run { first: found.start, shift, checksums: bytes.as_chunks().0 },
+                        out,
+                    );
+                } else {
+                    let each = found.zip(bytes.chunks_exact(width).map(data_in));
+                    out.extend(each.map(|(block, data)| Item {
+                        block,
+                        holder: Holder::Most,
+                        data,
+                    }));
+                }
                 next = blocks.end;
             }
             _ => return None,
@@ -161,6 +226,24 @@ impl Packer {
         self.page.key.end = block + 1;
         self.push_first(block, data);
         others.iter().for_each(|item| self.push_other(item));
+    }
+
+    /// The same as pushing each of its rows.
+    pub(crate) fn push_run(&mut self, mut run: Run) {
+        while !run.checksums.is_empty() {
+            run.take_until(run.first + 1).items().for_each(|it| self.push(&[it]));
+            let Page { body, key, .. } = &mut self.page;
+            if let Some(at) = self.counter.filter(|&at| body[at] < LIST) {
+                let room = (self.page_bytes + 4).saturating_sub(body.len() + MOST_ITEM_BYTES) / 4;
+                let count = u8::try_from(room.min(run.checksums.len())).unwrap_or(u8::MAX);
+                let count = count.min(LIST - 1 - body[at]);
+                body[at] += count;
+                let taken = run.take_until(run.first + u32::from(count));
+                body.extend_from_slice(taken.checksums.as_flattened());
+                (key.end, key.rows) = (run.first, key.rows + u16::from(count));
+                self.rows_in_runs += u16::from(count);
+            }
+        }
     }
 
     /// Begins a row, or its part in this page, with the reader at `next`.

@@ -67,6 +67,17 @@ impl Recent {
         self.within(blocks).flat_map(|(it, part)| it.steps.iter().zip(std::iter::repeat(part)))
     }
 
+    /// Ranges that cover each of these blocks that has a change, sorted by their starts.
+    pub(crate) fn touched(&self, blocks: &Range<u32>) -> Vec<Range<u32>> {
+        let mut touched = Vec::new();
+        for (step, part) in self.steps(blocks.clone()) {
+            touched.extend(step.puts_in(&part).iter().map(|it| it.block..it.block + 1));
+            touched.extend(step.runs_in(&part).iter().map(|it| it.blocks.clone()));
+        }
+        touched.sort_unstable_by_key(|it| it.start);
+        touched
+    }
+
     pub(crate) fn into_buckets(self) -> impl Iterator<Item = Bucket> {
         self.buckets.into_values().filter(|it| !it.steps.is_empty()).map(Arc::unwrap_or_clone)
     }

@@ -109,15 +109,9 @@ impl Visit {
         Ok(())
     }
 
-    /// From `next` to `end`, or to the end of that segment.
-    fn rows_until(&self, end: impl Fn(&Segment) -> u32) -> (Rows, Age) {
-        let found = self.old.iter().find(|it| self.next < it.0.blocks.end);
-        let (segment, bodies) = found.expect("it has blocks left");
-        let (blocks, mut items) = (self.next..end(segment).min(segment.blocks.end), Vec::new());
-        bodies[segment.pages_of(&blocks)]
-            .iter()
-            .for_each(|it| _ = page::decode(it, &blocks, &mut items));
-        (Rows { blocks, newest: segment.age.newest, items }, segment.age)
+    /// The segment that has `next`, with the bodies of its pages.
+    fn current(&self) -> usize {
+        self.old.iter().position(|it| self.next < it.0.blocks.end).expect("it has blocks left")
     }
 
     /// Merges about so many rows.
@@ -131,15 +125,24 @@ impl Visit {
         const ROWS_FOR_A_SLICE: usize = 16;
         let recent = &contents.recent;
         while rows_left > 0 && !self.has_merged_enough(paging) {
-            let rest = self.next..recent.bucket_of(self.next).blocks.end;
-            let (rows, _) = self.rows_until(|it| {
-                it.keys[it.pages_of(&rest)].first().map_or(rest.end, |key| key.end.min(rest.end))
-            });
+            let (segment, bodies) = &self.old[self.current()];
+            let rest = self.next..recent.bucket_of(self.next).blocks.end.min(segment.blocks.end);
+            let key = segment.keys[segment.pages_of(&rest)].first();
+            let blocks = rest.start..key.map_or(rest.end, |it| it.end.min(rest.end));
+            let (touched, mut items, mut runs) = (recent.touched(&blocks), Vec::new(), Vec::new());
+            for body in &bodies[segment.pages_of(&blocks)] {
+                page::decode_around(body, (&blocks, &touched), &mut items, &mut runs);
+            }
+            let rows = Rows { blocks, newest: segment.age.newest, items };
+            let mut runs = runs.into_iter().peekable();
             let moment =
                 Moment { versions: &self.cut.versions, cut: self.cut.at, latest: recent.latest };
             let mut count = ROWS_FOR_A_SLICE;
             rows.walk(recent, |row| {
                 count += 1;
+                while let Some(run) = runs.next_if(|it| it.first <= row.block) {
+                    self.merger.packer.push_run(run);
+                }
                 self.merger.merge(row, &moment, &recent.zones, space);
             });
             (self.next, rows_left) = (rows.blocks.end, rows_left.saturating_sub(count));
@@ -167,7 +170,11 @@ impl Visit {
         self.old.retain(|it| it.0.blocks.start < self.next);
         self.blocks.end = self.old[self.old.len() - 1].0.blocks.end;
         if self.next < self.blocks.end {
-            let (Rows { blocks, items, .. }, age) = self.rows_until(|_| u32::MAX);
+            let (segment, bodies) = &self.old[self.current()];
+            let (blocks, age, mut items) = (self.next..segment.blocks.end, segment.age, Vec::new());
+            for body in &bodies[segment.pages_of(&blocks)] {
+                page::decode(body, &blocks, &mut items);
+            }
             items.chunk_by(|a, b| a.block == b.block).for_each(|row| self.merger.packer.push(row));
             drafts.extend(
                 Draft { blocks, age, pages: self.merger.packer.finish() }.split(most_pages)?,
