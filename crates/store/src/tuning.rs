@@ -63,7 +63,7 @@ pub struct Paging {
     pub visit_moves: usize,
     /// How many blocks one visit may bring home.
     pub homecomings: usize,
-    /// The sweep follows the load as averaged over this time, and the log may grow to hold twice that.
+    /// The sweep follows the load as averaged over this time, and the log may grow to hold thrice that.
     pub burst: Duration,
     /// For so long trims and drops gather, before the sweep goes to free their space.
     pub tidy_after: Duration,

@@ -1,5 +1,6 @@
 //! A disk in memory: ext4 on a loop device, over a sparse file on tmpfs. Unlike tmpfs itself, it takes
-//! memory only for what is written, and not for what a store reserves.
+//! memory only for what is written, and not for what a store reserves. But its threads and its
+//! journal add milliseconds under load, so it is no place to measure latency.
 
 use std::fs;
 use std::path::{Path, PathBuf};

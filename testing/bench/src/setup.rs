@@ -136,8 +136,8 @@ impl Subject {
     pub(crate) fn with_a_disk_each(&self) -> Subject {
         let mut subject = self.clone();
         if self.dirs[0] == self.dirs[1] && self.in_memory.is_empty() {
-            eprintln!("node b has its disk in memory; --dir-b gives it a real one");
-            subject.in_memory.push(Side::B);
+            eprintln!("node b is on tmpfs; --dir-b gives it a real disk");
+            subject.dirs[1] = MemoryDisk::place().to_owned();
         }
         subject
     }

@@ -39,7 +39,8 @@ pub(crate) enum Writer {
     Update,
     Dump,
     Space(File),
-    Visit(VisitId),
+    /// With what the operation counts for.
+    Visit(VisitId, usize),
     Lot,
     Repair(ReadId),
 }

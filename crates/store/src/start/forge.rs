@@ -149,7 +149,12 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
     let ends = SLOT_FILES.map(|file| Some(Slot::at(file, contents.reserved[file].last()?)));
     writes.splice(..0, ends.into_iter().flatten().flat_map(|it| zeros(1).map(move |z| (it, z))));
 
+    let free = contents.free[File::Blocks].ranges().next().filter(|_| forgery.is_log_warm);
     let mut superblock = builder.finish()?;
+    if let Some(Range { start, end }) = free {
+        let (offset, bytes) = (offset_of(start), offset_of(end - start));
+        disk.run(Op::Reserve { file: File::Blocks, offset, bytes })?;
+    }
     for (slot, data) in writes {
         let (file, offset) = (slot.address().file, slot.address().offset());
         disk.run(Op::Write { file, offset, parts: vec![data] })?;

@@ -101,9 +101,9 @@ impl Store {
                 self.space.complete(now, file, had_room);
                 self.note_shortage();
             }
-            Writer::Visit(id) => {
+            Writer::Visit(id, weight) => {
                 self.demand.is_sweep_refused |= !had_room;
-                self.sweep.stepped(id);
+                self.sweep.stepped(id, weight);
             }
             Writer::Lot => self.flaws.mended_metadata += self.parking.written(now, had_room),
             Writer::Repair(id) => self.repairs.written(id, &mut self.reads),

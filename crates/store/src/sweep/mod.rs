@@ -39,7 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_JOINED: usize = 8;
 /// How many segments one poll may look at and pass over.
 const MOST_PASSED: usize = 64;
-/// What one poll merges for each operation that may run: about 20 us at the least depth.
+/// What one poll merges for each operation that may run: about 30 us at the least depth.
 const ROWS_PER_DEPTH: usize = 1024 / LEAST_DEPTH;
 
 /// The rest of the store.
@@ -80,6 +80,8 @@ struct Tidying {
     cursor: Option<u32>,
     /// They take the writes too, until none is called for any more.
     is_thorough: bool,
+    /// The last has left blocks to bring home, so the next does not wait.
+    is_prompt: bool,
 }
 
 #[derive(Default)]
@@ -104,6 +106,8 @@ pub(crate) struct Sweep {
     /// The most cells that a visit has had to do without.
     lacking_cells: u64,
     has_chores: bool,
+    /// It leaves the disk to a burst of writes.
+    is_yielding: bool,
     /// Since when writes have waited for a disk that fails to read.
     blind_since: Option<Duration>,
     /// That has lasted too long for more writes to wait.
@@ -167,10 +171,10 @@ impl Sweep {
         if self.is_awaited { MOST_DEPTH } else { self.pace.depth() }
     }
 
-    /// How many operations may begin. They begin in lots, each of which costs the driver one call.
+    /// How many operations may begin.
     fn allowed(&self) -> usize {
         let running: usize = self.outputs().map(|it| it.running).sum();
-        if running > self.depth() / 2 { 0 } else { self.depth() - running }
+        if self.is_yielding || running > self.depth() / 2 { 0 } else { self.depth() - running }
     }
 
     /// Does one short slice of work. The caller logs the end of a visit.
@@ -184,6 +188,7 @@ impl Sweep {
             self.passed = 0;
             self.news.take_if(|logged| *logged <= parts.commits.vouched.at);
         }
+        self.is_yielding = self.pace.may_yield() && !self.is_hurried() && parts.repairs.is_idle();
         self.choose(parts);
         let rows = self.depth() * ROWS_PER_DEPTH;
         if let Some(visit) = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging))
@@ -235,10 +240,10 @@ impl Sweep {
         }
         if let Some(logged) = it.wanted.filter(|_| it.cursor.is_none())
             && (parts.now >= *it.due.get_or_insert(parts.now + parts.paging.tidy_after)
-                || ((self.is_awaited || parts.contents.has_many_runs())
+                || ((it.is_prompt || self.is_awaited || parts.contents.has_many_runs())
                     && logged <= parts.commits.vouched.at))
         {
-            (it.cursor, it.due) = (Some(0), None);
+            (it.cursor, it.due, it.is_prompt) = (Some(0), None, false);
             it.wanted.take_if(|_| logged <= parts.commits.vouched.at);
         }
         for _ in 0..MOST_PASSED {
@@ -336,9 +341,10 @@ impl Sweep {
         (self.blind_since, self.is_stuck) = (None, false);
         let (old, new) = (&writing.1.old, &writing.1.swept.segments);
         let has_shrunk = 2 * new.iter().map(|it| it.keys.len()).sum::<usize>() <= old[0].keys.len();
-        if new.iter().any(|it| it.has_vacancies)
-            || (has_shrunk && (old.len() > 1 || old[0].cell.is_some()))
-        {
+        if new.iter().any(|it| it.has_vacancies) {
+            self.tidying.wanted.get_or_insert(0);
+            self.tidying.is_prompt = true;
+        } else if has_shrunk && (old.len() > 1 || old[0].cell.is_some()) {
             self.tidying.wanted.get_or_insert(0);
         }
         (self.passed, self.has_chores, self.visits_made) = (0, true, self.visits_made + 1);
@@ -389,8 +395,8 @@ impl Sweep {
     }
 
     /// A write or a sync has ended.
-    pub(crate) fn stepped(&mut self, id: VisitId) {
-        self.visit(id).output_mut().running -= 1;
+    pub(crate) fn stepped(&mut self, id: VisitId, weight: usize) {
+        self.visit(id).output_mut().running -= weight;
     }
 
     pub(crate) fn deadline(&self, oldest_read: ReadId) -> Option<Duration> {

@@ -13,22 +13,21 @@ use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
 use crate::zeros;
 
-/// 64 KiB. A commit may have to wait behind one such operation.
-pub(super) const PIECE_BLOCKS: usize = 16;
+/// They are read together, and then written together, since waking the driver costs more than an
+/// operation. A commit may have to wait behind them.
+const PIECE_BLOCKS: usize = 16;
 /// Data is given up as damaged when it has been unreadable so many times, from a disk that reads.
 const READ_ATTEMPTS: u8 = 3;
 
 enum Content {
-    Pages(Vec<Bytes>),
+    Pages(Address, Vec<Bytes>),
     Moves(Range<usize>),
 }
 
-/// One write.
 struct Piece {
-    to: Address,
     content: Content,
     attempts: u8,
-    /// How many operations are reading for it.
+    /// The [weight] of the operations that are reading for it.
     reads: usize,
 }
 
@@ -39,6 +38,7 @@ pub(super) struct Output {
     files: Vec<File>,
     /// Pieces that have yet to begin, each not before that time.
     waiting: VecDeque<(Duration, usize)>,
+    /// The [weight] of its outstanding operations.
     pub(super) running: usize,
     /// [`Io::refused_syncs`] when the first piece began.
     refused_syncs: Option<u64>,
@@ -48,24 +48,20 @@ pub(super) struct Output {
 impl Output {
     pub(super) fn new(mut moves: Vec<Move>, cells: Vec<(Address, Vec<Bytes>)>) -> Output {
         moves.sort_unstable_by_key(|it| it.to);
-        let (mut pieces, mut next) = (Vec::new(), 0);
-        let mut add = |to, content| pieces.push(Piece { to, content, attempts: 0, reads: 0 });
-        for run in moves.chunk_by(|a, b| a.to.precedes(b.to)).flat_map(|it| it.chunks(PIECE_BLOCKS))
-        {
-            add(run[0].to, Content::Moves(next..next + run.len()));
-            next += run.len();
+        let places = || moves.iter().map(|it| it.to).chain(cells.iter().map(|it| it.0));
+        let files = File::PAGED.into_iter().filter(|&file| places().any(|it| it.file == file));
+        let (files, mut pieces) = (files.collect(), Vec::new());
+        let mut add = |content| pieces.push(Piece { content, attempts: 0, reads: 0 });
+        for first in (0..moves.len()).step_by(PIECE_BLOCKS) {
+            add(Content::Moves(first..moves.len().min(first + PIECE_BLOCKS)));
         }
         for (first, blocks) in cells {
             for (block, some) in
                 (first.block..).step_by(PIECE_BLOCKS).zip(blocks.chunks(PIECE_BLOCKS))
             {
-                add(Address { block, ..first }, Content::Pages(some.to_vec()));
+                add(Content::Pages(Address { block, ..first }, some.to_vec()));
             }
         }
-        let files = File::PAGED
-            .into_iter()
-            .filter(|&file| pieces.iter().any(|it| it.to.file == file))
-            .collect();
         let mut output = Output { moves, pieces, files, ..Output::default() };
         output.begin_at(Duration::ZERO);
         output
@@ -85,7 +81,7 @@ impl Output {
         self.running > 0 && !self.is_syncing
     }
 
-    /// Begins pieces until `allowed` operations are used up. Says whether all is durable.
+    /// Begins pieces until the `allowed` [weight] is used up. Says whether all is durable.
     pub(super) fn poll(
         &mut self,
         now: Duration,
@@ -98,17 +94,19 @@ impl Output {
         {
             self.refused_syncs.get_or_insert(io.refused_syncs(&self.files));
             let piece = &mut self.pieces[index];
-            match &piece.content {
-                Content::Pages(parts) => write(piece.to, parts.clone(), id, io),
+            let weight = match &piece.content {
+                Content::Pages(to, parts) => write(*to, parts.clone(), id, io),
                 Content::Moves(moves) => {
                     let sources = self.moves[moves.clone()].iter().map(|it| it.from);
                     let controls = SUPERBLOCKS.into_iter().filter(|_| piece.attempts > 0);
-                    piece.reads =
+                    let reads =
                         io.gather(Reader::Move(id, index), sources.chain(controls).collect());
+                    piece.reads = weight(reads, moves.len());
+                    piece.reads
                 }
-            }
-            self.running += piece.reads.max(1);
-            *allowed = allowed.saturating_sub(piece.reads.max(1));
+            };
+            self.running += weight;
+            *allowed = allowed.saturating_sub(weight);
         }
         if self.running > 0 || !self.waiting.is_empty() {
             return false;
@@ -121,7 +119,7 @@ impl Output {
         }
         if !std::mem::replace(&mut self.is_syncing, true) && !Rule::SyncBeforeSwept.is_broken() {
             for &file in &self.files {
-                io.submit(Writer::Visit(id), Op::Sync { file });
+                io.submit(Writer::Visit(id, 1), Op::Sync { file });
                 self.running += 1;
             }
         }
@@ -153,14 +151,23 @@ impl Output {
             return Ok(0);
         }
         let or_zeros = |it: Outcome| it.ok().or_else(|| zeros(1).next());
-        let parts = Vec::from_iter(found.into_iter().filter_map(or_zeros));
-        let blocks = parts.len();
-        write(piece.to, parts, id, io);
-        self.running += 1;
-        Ok(blocks)
+        let Content::Moves(moves) = &piece.content else { unreachable!("pages are not read") };
+        let mut parts = found.into_iter().filter_map(or_zeros);
+        for run in self.moves[moves.clone()].chunk_by(|a, b| a.to.precedes(b.to)) {
+            self.running += write(run[0].to, parts.by_ref().take(run.len()).collect(), id, io);
+        }
+        Ok(moves.len())
     }
 }
 
-fn write(to: Address, parts: Vec<Bytes>, id: VisitId, io: &mut Io) {
-    io.insist(Writer::Visit(id), Op::Write { file: to.file, offset: to.offset(), parts });
+/// What a disk takes for so many operations with so many blocks in all, in operations of one block.
+fn weight(operations: usize, blocks: usize) -> usize {
+    operations + blocks.saturating_sub(operations) / 4
+}
+
+/// Returns its [weight].
+fn write(to: Address, parts: Vec<Bytes>, id: VisitId, io: &mut Io) -> usize {
+    let weight = weight(1, parts.len());
+    io.insist(Writer::Visit(id, weight), Op::Write { file: to.file, offset: to.offset(), parts });
+    weight
 }

@@ -3,7 +3,13 @@
 //! The cursor is tied to the log: one lap for each so many blocks written. If it waited for a full log
 //! instead, every segment would need the log's oldest part, and none would be freed for a whole lap.
 //! But it follows the writes with a *lag*, so that a burst goes into the log alone, and its cost is
-//! spread over the time after it. Only when the log runs short does the sweep hurry.
+//! spread over the time after it. What the log can hold beyond a lap is its *slack*.
+//!
+//! | The cursor is behind by | The sweep |
+//! |---|---|
+//! | Under a quarter of the slack | Runs one piece at a time, and none while the writes are well above their average |
+//! | More | Runs up to four |
+//! | Half, so that the log runs short | Hurries, and the writes are rationed |
 
 #![expect(clippy::cast_possible_truncation, reason = "rates need not be exact")]
 
@@ -14,8 +20,12 @@ use crate::tuning::Paging;
 
 /// The log holds this share of the data. A lap rewrites the map, which is an eighth of that.
 const DATA_PER_LOG_BLOCK: u64 = 128;
-pub(crate) const LEAST_DEPTH: usize = 4;
+pub(crate) const LEAST_DEPTH: usize = 16;
 pub(crate) const MOST_DEPTH: usize = 128;
+/// The present rate of writes is averaged over this share of a [`Paging::burst`].
+const MOMENTS: f64 = 128.0;
+/// A burst has this many times the usual rate.
+const BURST_FACTOR: f64 = 1.3;
 const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
 const LEAST_SLEEP: Duration = Duration::from_millis(20);
@@ -35,6 +45,12 @@ pub(crate) struct Pace {
     last: Option<(u64, Duration)>,
     /// The blocks that the sweep has yet to follow: a [`Paging::burst`]'s worth, under a steady load.
     lag: f64,
+    /// Blocks of data in a [`Paging::burst`], on average and at the present rate.
+    usual: f64,
+    present: f64,
+    is_burst: bool,
+    /// How far the cursor is behind, in quarters of the slack.
+    arrears: f64,
     /// How many segments are due.
     pub(crate) credit: f64,
     /// What the log may grow to.
@@ -65,21 +81,28 @@ impl Pace {
         let is_first = self.last.is_none();
         let (then_end, then) = self.last.replace((end, now)).unwrap_or((end, now));
         self.lag += (end - then_end) as f64;
-        let followed = self.lag * now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
+        let passed = now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
+        let followed = self.lag * passed;
         self.lag -= followed;
+        self.usual *= 1.0 - passed;
+        self.present *= (1.0 - passed * MOMENTS).max(0.0);
+        self.is_burst =
+            self.present > BURST_FACTOR * self.usual && self.lag as u64 > paging.min_log_blocks;
 
         let (lag, reserve) = (self.lag as u64, paging.record_reserve_blocks);
         let base = (contents.used_slots() / DATA_PER_LOG_BLOCK).max(paging.min_log_blocks);
         let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
-        self.limit = (base + 2 * lag).min(possible);
+        self.limit = (base + 3 * lag).min(possible);
         let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
-        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 2).min(capacity / 8 * 7).max(1);
+        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 4).min(capacity / 8 * 7).max(1);
         self.headroom = capacity.saturating_sub(log.reserved.saturating_sub(log.unused));
         let wanted = (capacity - self.lap).min(capacity / 2) as f64 / 2.0;
         self.pressure = (1.0 - self.headroom as f64 / wanted.max(1.0)).max(0.0);
 
         let segments = contents.directory.len() as f64;
         self.credit = (self.credit + followed / self.lap as f64 * segments).min(segments);
+        let behind = (self.credit - 1.0).max(0.0) / segments * self.lap as f64;
+        self.arrears = 4.0 * behind / (capacity - self.lap).max(1) as f64;
         if std::mem::take(&mut self.has_written) || is_first {
             self.lull = Some(now + paging.lull);
         }
@@ -104,9 +127,13 @@ impl Pace {
         self.pressure > 0.0
     }
 
+    pub(super) fn may_yield(&self) -> bool {
+        self.is_burst && self.arrears < 1.0
+    }
+
     /// How many of the sweep's operations may run at once.
     pub(crate) fn depth(&self) -> usize {
-        let overdue = (self.credit as usize).min(4 * LEAST_DEPTH);
+        let overdue = ((self.arrears - 1.0).clamp(0.0, 1.0) * 3.0 * LEAST_DEPTH as f64) as usize;
         (LEAST_DEPTH + overdue + (self.pressure.sqrt() * 4.0 * MOST_DEPTH as f64) as usize)
             .min(MOST_DEPTH)
     }
@@ -117,7 +144,7 @@ impl Pace {
 
     /// The log is left this long, so that it need not grow again for each burst.
     pub(crate) fn most_kept(&self) -> u64 {
-        self.limit + 4 * self.lag as u64
+        self.limit + 3 * self.lag as u64
     }
 
     pub(crate) fn peak_puts(&self) -> u64 {
@@ -133,6 +160,7 @@ impl Pace {
 
     pub(crate) fn wrote_block(&mut self) {
         self.has_written = true;
+        (self.usual, self.present) = (self.usual + 1.0, self.present + MOMENTS);
         self.ration = (self.ration - 1.0).max(-MOST_RATION);
     }
 

@@ -1,6 +1,7 @@
 //! A volume that is really filled and then overwritten twice at random, and so is small. Nothing is
 //! forged, so this measures any binary.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -164,13 +165,17 @@ fn release(size_bytes: u64, depot: &Depot, sheet: &mut Sheet) -> Result<f64> {
 }
 
 fn trim(size_bytes: u64, node: &Node, sheet: &mut Sheet) -> Result<()> {
+    /// An empty volume keeps some slots ready.
+    const KEPT_BYTES: u64 = 32 << 20;
     const WATCHED: Duration = Duration::from_secs(61);
     let mut client = Endpoint::volume_of(node).connect()?;
     (0..size_bytes).step_by(MIB).try_for_each(|offset| client.trim(offset, 1 << 20))?;
-    let (began, used) = (now(), || disk_usage(&node.settings.dir));
-    twinvol_rig::within(WATCHED, || used().is_ok_and(|it| it < size_bytes / 16));
+    let (began, slots) = (now(), node.settings.dir.join("data/blocks"));
+    twinvol_rig::within(WATCHED, || {
+        slots.metadata().is_ok_and(|it| it.blocks() * 512 < KEPT_BYTES)
+    });
     sheet.key(TRIM_SECONDS, (now() - began).as_secs_f64());
-    sheet.key(Lower("the node's files then, MiB"), mib(used()?));
+    sheet.key(Lower("the node's files then, MiB"), mib(disk_usage(&node.settings.dir)?));
     Ok(())
 }
 
