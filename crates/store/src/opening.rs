@@ -28,10 +28,6 @@ pub enum OpenError {
     #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 16380 GiB")]
     Size,
     #[error(
-        "the store is intact, but uses something that this program does not know; upgrade twinvol"
-    )]
-    Newer,
-    #[error(
         "converting the store to the new format takes {} MiB of free space on its disk; nothing was \
          changed, so make that room, or put the older twinvol back", .0.div_ceil(1 << 20)
     )]

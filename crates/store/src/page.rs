@@ -196,6 +196,8 @@ pub(crate) struct Page {
     /// How many items each version has of its own.
     pub(crate) own_items: BTreeMap<VersionId, u32>,
     pub(crate) has_vacancies: bool,
+    /// How many blocks have a home that does not follow that of the block before.
+    pub(crate) breaks: u32,
 }
 
 /// Fills pages with rows, which come in the order of their blocks.
@@ -221,6 +223,10 @@ impl Packer {
         let [Item { block, data, .. }, ref others @ ..] = *row else { return };
         if self.page.body.len() + MOST_ITEM_BYTES * row.len() > self.page_bytes {
             self.end_page();
+        }
+        if let Some(Data { at: Location::Home(slot), .. }) = data {
+            let has_jumped = slot.0.wrapping_sub(block.into()) != self.last_shift;
+            self.page.breaks += u32::from(has_jumped && self.page.key.end == block);
         }
         self.go_to(block, block);
         self.page.key.end = block + 1;

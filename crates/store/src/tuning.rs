@@ -61,8 +61,10 @@ pub struct Paging {
     pub unjournaled_blocks: u64,
     /// A visit ends early once it has so many blocks to move.
     pub visit_moves: usize,
-    /// How many blocks one visit may bring home.
+    /// How many blocks one visit may bring home, or move to put the volume in order.
     pub homecomings: usize,
+    /// A volume in no more pieces than this is never put in order.
+    pub breaks_borne: u64,
     /// The sweep follows the load as averaged over this time, and the log may grow to hold thrice that.
     pub burst: Duration,
     /// For so long trims and drops gather, before the sweep goes to free their space.
@@ -87,7 +89,8 @@ impl Default for Paging {
             record_reserve_blocks: 1024,
             unjournaled_blocks: 1 << 14,
             visit_moves: 56 << 10,
-            homecomings: 4096,
+            homecomings: 2048,
+            breaks_borne: 1 << 16,
             burst: Duration::from_secs(15),
             tidy_after: Duration::from_secs(10),
             lull: Duration::from_secs(60),

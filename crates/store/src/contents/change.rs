@@ -1,7 +1,5 @@
 //! What a commit holds. Stored with `postcard`, so variants may be added at the end but never reordered.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 use super::directory::Segment;
@@ -25,7 +23,8 @@ pub(crate) enum Change {
     Released(File, BlockSet),
     /// The volume has so many blocks from now on.
     Grown(u32),
-    Planned(Planned),
+    /// How far the volume has been put in order, if that is under way.
+    Ordered(Option<Frontier>),
     /// These marks have left memory.
     Parked(Lot),
 }
@@ -50,12 +49,11 @@ pub(crate) struct Swept {
     pub(crate) freed: Units,
 }
 
-/// The format has room for these, in commits and in checkpoints. Nothing writes them yet, and a store
-/// that has one is refused as newer than this program.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Planned {
-    /// The sweep clears these slots, and fills them so that each block lies in `block + shift`.
-    Ordering { window: Range<u64>, shift: u64 },
+/// The blocks before `block` lie in order, in the slots of `blocks` before `slot`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Frontier {
+    pub(crate) block: u32,
+    pub(crate) slot: u32,
 }
 
 impl Change {

@@ -44,6 +44,8 @@ pub(crate) struct Segment {
     /// See [`Page::own_items`].
     pub(crate) own_items: Vec<(VersionId, u32)>,
     pub(crate) has_vacancies: bool,
+    /// See [`Page::breaks`].
+    pub(crate) breaks: u32,
 }
 
 /// What was found in a segment's cell.
@@ -75,6 +77,7 @@ impl Segment {
             age,
             own_items: own_items.into_iter().collect(),
             has_vacancies: pages.iter().any(|it| it.has_vacancies),
+            breaks: pages.iter().map(|it| it.breaks).sum(),
         };
         let framed =
             |(index, page): (_, &Page)| format::frame(segment.page_id(index), &(), &page.body).0;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::cursor_at;
 use crate::contents::Contents;
 use crate::contents::bucket::Bucket;
-use crate::contents::change::{Change, Planned};
+use crate::contents::change::{Change, Frontier};
 use crate::contents::directory::Segment;
 use crate::contents::parked::Lot;
 use crate::contents::recent::Recent;
@@ -31,7 +31,7 @@ pub(crate) enum Piece {
     Bucket(Bucket),
     Segment(Segment),
     Commit { start: u64, zones: Vec<u32>, changes: Bytes },
-    Planned(Planned),
+    Ordered(Frontier),
     Parked(Lot),
 }
 
@@ -64,6 +64,7 @@ pub(crate) fn pieces(contents: Contents) -> Pieces {
         reserved,
         free,
         released,
+        frontier,
     } = contents;
     let (versions, zones, latest) =
         (Arc::unwrap_or_clone(versions), recent.zones.clone(), recent.latest);
@@ -77,6 +78,7 @@ pub(crate) fn pieces(contents: Contents) -> Pieces {
         .chain(by_file(reserved).map(|(file, it)| Piece::Reserved(file, it)))
         .chain(by_file(free).map(|(file, it)| Piece::Free(file, it)))
         .chain(Vec::from_iter(parked.lots().map(Piece::Parked)))
+        .chain(frontier.map(Piece::Ordered))
         .chain(directory.into_segments().map(Piece::Segment));
     Box::new(all)
 }
@@ -97,7 +99,6 @@ pub(crate) fn load(contents: &mut Option<Contents>, mut body: &[u8]) -> Result<(
         let (piece, rest) = postcard::take_from_bytes(body).map_err(|_| DAMAGED)?;
         match (piece, &mut *contents) {
             (Piece::Head(head), None) => *contents = Some(begin(*head).ok_or(DAMAGED)?),
-            (Piece::Planned(_), _) => return Err(OpenError::Newer),
             (Piece::Commit { start, zones, changes }, Some(contents)) => {
                 contents.recent.zones.extend(&zones);
                 replay(contents, start, &decode(&changes)?)?;
@@ -137,9 +138,10 @@ fn load_piece(contents: &mut Contents, piece: Piece) -> Option<()> {
             let change = Change::Parked(lot);
             contents.accepts(&change).then(|| contents.apply(&change, &mut cursor_at(0)))
         }
+        Piece::Ordered(frontier) => contents.frontier.replace(frontier).is_none().then_some(()),
         Piece::Bucket(bucket) => contents.recent.load(bucket),
         Piece::Segment(segment) => contents.load_segment(segment),
-        Piece::Head(_) | Piece::Commit { .. } | Piece::Planned(_) => None,
+        Piece::Head(_) | Piece::Commit { .. } => None,
     }
 }
 
@@ -149,9 +151,6 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Change>, OpenError> {
     let mut changes = Vec::new();
     while !bytes.is_empty() {
         let (change, rest) = postcard::take_from_bytes(bytes).map_err(|_| DAMAGED_LOG)?;
-        if matches!(change, Change::Planned(_)) {
-            return Err(OpenError::Newer);
-        }
         changes.push(change);
         bytes = rest;
     }

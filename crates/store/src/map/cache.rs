@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::io::{Io, Reader};
 const KEPT_POLLS: u64 = 16;
 /// For so long, pages that the disk fails to read are tried again.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A walk through the map reads ahead by this share of the cache.
+const READ_AHEAD_SHARE: usize = 64;
 const MOST_GUESSES: usize = 256;
 
 /// While it lasts, these blocks can be looked up at once.
@@ -50,6 +53,8 @@ struct Load {
     pages: BTreeSet<usize>,
     /// Slots in which those pages will probably say that the wanted data is.
     guesses: Vec<Address>,
+    /// Pages that will probably be wanted next.
+    ahead: Range<usize>,
     /// It reads the whole cell.
     is_check: bool,
     /// Since when the disk has failed to read that.
@@ -62,6 +67,7 @@ impl Load {
             segment: segment.clone(),
             pages: BTreeSet::new(),
             guesses: Vec::new(),
+            ahead: 0..0,
             is_check: false,
             failing_since: None,
         }
@@ -192,7 +198,11 @@ impl Cache {
 
     pub(crate) fn poll(&mut self, contents: &Contents, capacity: usize, io: &mut Io) {
         (self.polls, self.has_news) = (self.polls + 1, false);
-        for load in std::mem::take(self.wanted.get_mut()).into_values() {
+        for mut load in std::mem::take(self.wanted.get_mut()).into_values() {
+            if let Some(last) = load.pages.last().filter(|_| self.continues_a_walk(&load)) {
+                load.ahead =
+                    last + 1..load.segment.keys.len().min(last + capacity / READ_AHEAD_SHARE);
+            }
             self.awaited.extend(load.pages.iter().map(|&it| load.segment.page_id(it)));
             self.begin(load, contents, io);
         }
@@ -200,6 +210,13 @@ impl Cache {
             self.evict(self.pages.len() - capacity * 3 / 4, &contents.directory);
             self.next_eviction = self.polls + KEPT_POLLS / 4;
         }
+    }
+
+    /// Both pages before its first are here, and one has just been used.
+    fn continues_a_walk(&self, load: &Load) -> bool {
+        let back = |by| self.pages.get(&load.segment.page_id(load.pages.first()?.checked_sub(by)?));
+        let is_fresh = |it: &Cached| it.asked.get() + KEPT_POLLS >= self.polls;
+        back(1).is_some_and(is_fresh) && back(2).is_some()
     }
 
     fn evict(&mut self, count: usize, directory: &Directory) {
@@ -217,7 +234,8 @@ impl Cache {
     }
 
     fn begin(&mut self, load: Load, contents: &Contents, io: &mut Io) {
-        let pages = load.pages.iter().map(|&it| load.segment.address(it, contents.geometry()));
+        let pages = load.pages.iter().copied().chain(load.ahead.clone());
+        let pages = pages.map(|it| load.segment.address(it, contents.geometry()));
         let addresses = match load.is_check {
             true => load.segment.addresses(contents.geometry()),
             false => pages.chain(load.guesses.iter().copied()).collect(),
@@ -255,7 +273,14 @@ impl Cache {
             self.found_damage(&segment, checked.damaged, checked.pages.iter().all(Result::is_ok));
             load.pages.iter().map(|&index| checked.pages[index].clone()).collect()
         } else {
-            let guessed = load.guesses.iter().zip(found.split_off(load.pages.len()));
+            let mut others = found.split_off(load.pages.len()).into_iter();
+            for (index, page) in load.ahead.clone().zip(others.by_ref()) {
+                segment
+                    .check_page(index, &page)
+                    .iter()
+                    .for_each(|it| self.insert(&segment, index, it));
+            }
+            let guessed = load.guesses.iter().zip(others);
             self.guesses.extend(guessed.filter_map(|(&address, it)| Some((address, it.ok()?))));
             self.guesses.drain(..self.guesses.len().saturating_sub(MOST_GUESSES));
             load.pages

@@ -43,6 +43,8 @@ pub(crate) struct Space {
     /// Stretches of slots, each as long as a zone, that may be wholly free.
     loose: Units,
     zone_blocks: u32,
+    /// The free slots of this stretch of `blocks` are kept apart, and taken last.
+    window: (Range<u32>, BlockSet),
 }
 
 fn index_of(file: File) -> usize {
@@ -78,6 +80,7 @@ impl Space {
 
     pub(crate) fn add(&mut self, units: &Units) {
         self.usable.add(units);
+        self.keep_window_apart();
         for file in SLOT_FILES {
             let mut known = 0;
             for run in units[file].ranges() {
@@ -89,7 +92,11 @@ impl Space {
     }
 
     pub(crate) fn available(&self, pool: File) -> u64 {
-        if pool == File::Blocks { self.usable.slots() } else { self.usable[pool].len() }
+        if pool == File::Blocks {
+            self.usable.slots() + self.window.1.len()
+        } else {
+            self.usable[pool].len()
+        }
     }
 
     /// The lowest, so that the files' ends can be given back. Fewer if there are no more.
@@ -99,10 +106,55 @@ impl Space {
 
     /// Some slots, the lowest last.
     pub(crate) fn take_slots(&mut self, most: u64) -> Vec<Slot> {
+        if self.usable.slots() == 0 {
+            return Vec::from_iter(self.take_from_window());
+        }
         let file = SLOT_FILES[usize::from(self.usable[File::Blocks].is_empty())];
         let mut slots = Vec::from_iter(self.take(file, most).iter().map(|it| Slot::at(file, it)));
         slots.reverse();
         slots
+    }
+
+    /// They were taken, and have not been written.
+    pub(crate) fn put_back(&mut self, slots: &mut Vec<Slot>) {
+        self.usable.add_slots(slots);
+        self.keep_window_apart();
+    }
+
+    /// Those beyond what the log has a claim to, and the next writes need.
+    pub(crate) fn spare_slots(&self) -> u64 {
+        self.available(File::Blocks).saturating_sub(self.pools[index_of(File::Blocks)].need.least)
+    }
+
+    pub(crate) fn window(&self) -> &Range<u32> {
+        &self.window.0
+    }
+
+    pub(crate) fn set_window(&mut self, slots: Range<u32>) {
+        let (_, kept) = std::mem::replace(&mut self.window, (slots, BlockSet::new()));
+        self.add(&Units::of(File::Blocks, kept));
+    }
+
+    fn keep_window_apart(&mut self) {
+        let ((window, kept), usable) = (&mut self.window, &mut self.usable[File::Blocks]);
+        if usable.intersects(window.clone()) {
+            kept.union_with(&usable.within(window.clone()));
+            usable.remove_range(window.clone());
+        }
+    }
+
+    pub(crate) fn is_window_full(&self) -> bool {
+        self.window.1.is_empty()
+    }
+
+    /// The lowest.
+    pub(crate) fn take_from_window(&mut self) -> Option<Slot> {
+        let slot = self.window.1.first()?;
+        self.window.1.remove(slot).then_some(Slot::at(File::Blocks, slot))
+    }
+
+    pub(crate) fn has_retired_before(&self, logged: u64) -> bool {
+        self.retired.front().is_some_and(|it| it.logged <= logged)
     }
 
     /// The changes before `logged` have freed these. `next_read` is the first that cannot know of them.

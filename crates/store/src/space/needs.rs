@@ -38,6 +38,13 @@ pub(crate) struct Need {
     pub(crate) most: [u64; 2],
 }
 
+impl Need {
+    /// With so much more, if the disk has it.
+    pub(crate) fn and(self, spare: u64) -> Need {
+        Need { wanted: self.wanted + spare, most: [self.most[0], self.most[1] + spare], ..self }
+    }
+}
+
 pub(crate) fn checkpoint(contents: &Contents, current: &Checkpoint, tuning: &Tuning) -> Need {
     let counts = contents.recent.counts;
     let marks = (contents.reserved.slots() * MARK_BYTES_PER_SLOT).min(MAX_MARK_BYTES);

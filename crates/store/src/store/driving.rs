@@ -12,8 +12,9 @@ use crate::log::layout::{HEAD_BLOCKS, MOST_ZONE_RUNS, ZONES_AHEAD};
 use crate::map::Map;
 use crate::rules::Rule;
 use crate::space::needs;
+use crate::sweep::MOST_VISITS;
+use crate::sweep::parts::Parts;
 use crate::sweep::visit::Ended;
-use crate::sweep::{MOST_VISITS, Parts};
 
 impl Store {
     /// Takes the outcome of an operation that [`Self::poll`] returned.
@@ -200,7 +201,9 @@ impl Store {
         let Store { tuning, contents, commits, reads, repairs, cache, space, io, .. } = self;
         let paging = &tuning.paging;
         let mut parts = Parts { now, paging, contents, commits, reads, repairs, cache, space, io };
-        if let Some(Ended { swept, old, bodies }) = self.sweep.poll(&mut parts)? {
+        if let Some(change) = self.sweep.order(&mut parts) {
+            self.change(&change);
+        } else if let Some(Ended { swept, old, bodies }) = self.sweep.poll(&mut parts)? {
             // A page's hash may hold although its rows make no sense.
             if !self.contents.can_take(&swept.segments) {
                 return Err(DiskError::Io("the store's map is damaged".into()));

@@ -182,10 +182,15 @@ impl Store {
         let (blocks, is_making_room) = (self.demand.unmet, self.is_making_room());
         self.demand.is_waiting = wanted > 0;
 
+        let obtainable = self.demand.obtainable_blocks.unwrap_or(u64::MAX);
+        let least = 4 * u64::from(self.tuning.growth_blocks);
+        let window = self.sweep.ordering.slots_wanted(&self.contents, obtainable, least);
         let Store { contents, tuning, checkpoints, sweep, .. } = &*self;
         let needs = POOLS.map(|pool| match pool {
             File::Log => self.zones_needed(blocks, log, is_making_room),
-            File::Blocks => needs::slots(blocks, sweep.pace.peak_puts(), contents, tuning),
+            File::Blocks => {
+                needs::slots(blocks, sweep.pace.peak_puts(), contents, tuning).and(window)
+            }
             File::Map => needs::cells(blocks, sweep.cells_wanted(), contents, tuning),
             _ => needs::checkpoint(contents, &checkpoints.superblock.checkpoint, tuning),
         });

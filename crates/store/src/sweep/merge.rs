@@ -26,8 +26,27 @@ pub(super) struct Move {
     pub(super) to: Address,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    /// All data moves out of the [window](Space::window).
+    Clear,
+    /// Each block's home moves into it.
+    Fill,
+}
+
+/// A visit's part in putting the volume in order.
+#[derive(Clone, Copy)]
+pub(super) struct Errand {
+    pub(super) task: Task,
+    /// The blocks before this one are done.
+    pub(super) from: u32,
+    /// How many more it may move.
+    pub(super) most: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Merger {
+    pub(super) errand: Option<Errand>,
     pub(super) packer: Packer,
     pub(super) moves: Vec<Move>,
     pub(super) taken: Vec<Slot>,
@@ -35,6 +54,7 @@ pub(super) struct Merger {
     pub(super) at_hand: Vec<Slot>,
     pub(super) lacks_slots: bool,
     homecomings_left: usize,
+    moves_before_row: usize,
     /// The excerpts that see any of the visit's blocks, and those blocks.
     excerpts: (Vec<VersionId>, BlockSet),
     views: Vec<(VersionId, Option<Data>)>,
@@ -48,6 +68,10 @@ fn slot_of(data: Data) -> Option<Slot> {
         Location::Home(slot) | Location::Away(slot) => Some(slot),
         Location::Logged(_) | Location::Forgotten => None,
     }
+}
+
+fn is_in_window(slot: Slot, space: &Space) -> bool {
+    u32::try_from(slot.0).is_ok_and(|it| space.window().contains(&it))
 }
 
 impl Merger {
@@ -65,7 +89,9 @@ impl Merger {
 
     #[inline]
     pub(super) fn merge(&mut self, row: Row, moment: &Moment, zones: &Zones, space: &mut Space) {
-        if row.steps.is_empty() && row.items.len() == 1 {
+        if let ([], [only]) = (row.steps, row.items)
+            && !self.is_out_of_place(row.block, only.data, space)
+        {
             self.packer.push(row.items);
         } else if self.rework(row, moment, zones, space).is_none() {
             self.lacks_slots = true;
@@ -83,6 +109,7 @@ impl Merger {
         let excerpts = if self.excerpts.1.contains(block) { &self.excerpts.0[..] } else { &[] };
         let seeing =
             versions.whole().chain(excerpts.iter().copied().filter(|&it| versions.sees(it, block)));
+        self.moves_before_row = self.moves.len();
         self.views.clear();
         self.views.extend(seeing.map(|version| (version, row.data(version, moment))));
         self.dead.clear();
@@ -110,6 +137,7 @@ impl Merger {
             self.relocate(away, slot_of(away).map(Slot::address), slot_of(home)?);
             self.dead.push(away);
         }
+        self.run_errand(block, space);
         self.freed.extend(self.dead.iter().copied().filter_map(slot_of));
         page::make_row(block, &self.views, 1 + versions.others.len(), &mut self.row);
         self.row.extend(vacant.map(|it| Item { block, holder: Holder::Nobody, data: Some(it) }));
@@ -117,19 +145,68 @@ impl Merger {
         Some(())
     }
 
+    #[inline]
+    fn is_out_of_place(&self, block: u32, data: Option<Data>, space: &Space) -> bool {
+        self.errand.filter(|it| it.most > 0 && block >= it.from).is_some_and(|it| match it.task {
+            Task::Clear => data.and_then(slot_of).is_some_and(|slot| is_in_window(slot, space)),
+            Task::Fill => is_at_home(data),
+        })
+    }
+
+    fn run_errand(&mut self, block: u32, space: &mut Space) {
+        while let Some(data) = self
+            .views
+            .iter()
+            .find_map(|it| it.1.filter(|_| self.is_out_of_place(block, it.1, space)))
+            && let Some((mut errand, old)) = self.errand.zip(slot_of(data))
+        {
+            let new = match errand.task {
+                Task::Clear if self.has_slot_outside_window(space) => self.allocate(space),
+                // It stays, and the window is filled around it.
+                Task::Clear => return,
+                Task::Fill => space.take_from_window().inspect(|&slot| self.taken.push(slot)),
+            };
+            errand.from = block + u32::from(matches!(errand.task, Task::Fill) && new.is_some());
+            errand.most = new.map_or(0, |_| errand.most - 1);
+            self.errand = Some(errand);
+            let Some(new) = new else { return };
+            // What this very visit brings to that slot is not there yet.
+            match self.moves[self.moves_before_row..].iter_mut().find(|it| it.to == old.address()) {
+                Some(earlier) => earlier.to = new.address(),
+                None => self.moves.push(Move { from: old.address(), to: new.address() }),
+            }
+            self.freed.push(old);
+            let at = if is_at_home(Some(data)) { Location::Home(new) } else { Location::Away(new) };
+            self.place(data, at);
+        }
+    }
+
+    fn has_slot_outside_window(&mut self, space: &mut Space) -> bool {
+        self.next_slot(space).is_some_and(|slot| !is_in_window(slot, space))
+    }
+
     fn relocate(&mut self, data: Data, from: Option<Address>, to: Slot) {
         self.moves.extend(from.map(|from| Move { from, to: to.address() }));
         let has_home = self.views.iter().any(|it| is_at_home(it.1));
         let at = if has_home { Location::Away(to) } else { Location::Home(to) };
+        self.place(data, at);
+    }
+
+    fn place(&mut self, data: Data, at: Location) {
         for (_, view) in self.views.iter_mut().filter(|it| it.1 == Some(data)) {
             *view = Some(Data { at, ..data });
         }
     }
 
-    fn allocate(&mut self, space: &mut Space) -> Option<Slot> {
+    fn next_slot(&mut self, space: &mut Space) -> Option<Slot> {
         if self.at_hand.is_empty() {
             self.at_hand = space.take_slots(SLOTS_AT_HAND);
         }
+        self.at_hand.last().copied()
+    }
+
+    fn allocate(&mut self, space: &mut Space) -> Option<Slot> {
+        self.next_slot(space)?;
         self.at_hand.pop().inspect(|&slot| self.taken.push(slot))
     }
 }

@@ -5,10 +5,13 @@
 //! | A segment with a damaged block | At once |
 //! | One with trims, shares, dropped versions or blocks away from a free home | In a pass soon after those |
 //! | One with any change | When the cursor comes by, as `pace` has it, or in a lull |
+//! | Each, again and again | While nothing else is due, if the volume needs `ordering` |
 
 mod merge;
+mod ordering;
 mod output;
 pub(crate) mod pace;
+pub(crate) mod parts;
 pub(crate) mod visit;
 
 use std::collections::BTreeMap;
@@ -17,20 +20,18 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use self::ordering::{Ordering, Step};
 use self::output::Output;
 use self::pace::{LEAST_DEPTH, MOST_DEPTH, Pace};
+use self::parts::Parts;
 use self::visit::{Ended, Stage, Visit};
 use super::contents::Contents;
+use super::contents::change::Change;
 use super::contents::directory::Segment;
 use super::entry::overlap;
 use super::io::{Io, Reader, VisitId};
-use super::log::commit::{Commits, Cut};
 use super::map::cache::Cache;
-use super::reads::Reads;
-use super::repairs::Repairs;
 use super::rules::Rule;
-use super::space::Space;
-use super::tuning::Paging;
 use crate::ReadId;
 use crate::disk::{DiskError, File, Outcome};
 
@@ -41,35 +42,6 @@ const MOST_JOINED: usize = 8;
 const MOST_PASSED: usize = 64;
 /// What one poll merges for each operation that may run: about 30 us at the least depth.
 const ROWS_PER_DEPTH: usize = 1024 / LEAST_DEPTH;
-
-/// The rest of the store.
-pub(crate) struct Parts<'a> {
-    pub(crate) now: Duration,
-    pub(crate) paging: &'a Paging,
-    pub(crate) contents: &'a Contents,
-    pub(crate) commits: &'a Commits,
-    pub(crate) reads: &'a Reads,
-    pub(crate) repairs: &'a Repairs,
-    pub(crate) cache: &'a Cache,
-    pub(crate) space: &'a mut Space,
-    pub(crate) io: &'a mut Io,
-}
-
-impl Parts<'_> {
-    fn cut(&self) -> &Cut {
-        let durable = self.commits.unvouched.back();
-        durable
-            .filter(|_| Rule::SweepOnlyWhatIsVouchedFor.is_broken())
-            .unwrap_or(&self.commits.vouched)
-    }
-
-    fn is_untidy(&self, segment: &Segment) -> bool {
-        segment.has_vacancies
-            || (!segment.own_items.is_empty() && segment.age.drops < self.cut().versions.drops)
-            || (self.contents.recent.counts.runs > 0
-                && self.contents.recent.has_runs_before(self.cut().at, segment.blocks.clone()))
-    }
-}
 
 /// Passes over the whole map, which free what trims and drops have left behind.
 #[derive(Default)]
@@ -87,6 +59,7 @@ struct Tidying {
 #[derive(Default)]
 pub(crate) struct Sweep {
     pub(crate) pace: Pace,
+    pub(crate) ordering: Ordering,
     /// Writes wait for what the sweep can free.
     pub(crate) is_awaited: bool,
     /// The file system is full.
@@ -197,6 +170,28 @@ impl Sweep {
         }
         self.place(parts);
         Ok(self.write(parts))
+    }
+
+    /// Takes the next step of putting the volume in order. The caller logs what is returned.
+    pub(crate) fn order(&mut self, parts: &mut Parts) -> Option<Change> {
+        if parts.space.is_tight() {
+            self.ordering.pause(parts);
+        }
+        let is_behind = self.is_hurried() || parts.space.is_tight() || self.pace.credit >= 1.0;
+        if is_behind || self.visits.values().any(|it| it.errand_reached().is_some()) {
+            return None;
+        }
+        match self.ordering.next(parts)? {
+            Step::Visit(errand) => {
+                self.begin(parts.contents.directory.segment_of(errand.from), parts)?;
+                self.visit(VisitId(self.begun)).merger.errand = Some(errand);
+                None
+            }
+            Step::Log(change) => {
+                self.has_chores = true;
+                Some(change)
+            }
+        }
     }
 
     fn choose(&mut self, parts: &mut Parts) {
@@ -336,6 +331,7 @@ impl Sweep {
             }
         }
         let visit = self.visits.remove(&done?)?;
+        visit.errand_reached().into_iter().for_each(|it| self.ordering.reached(it));
         let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
         self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
         (self.blind_since, self.is_stuck) = (None, false);

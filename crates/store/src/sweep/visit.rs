@@ -13,6 +13,7 @@ use crate::contents::Contents;
 use crate::contents::bucket::Moment;
 use crate::contents::change::Swept;
 use crate::contents::directory::{Age, Segment};
+use crate::contents::recent::ALL_BLOCKS;
 use crate::contents::rows::Rows;
 use crate::disk::{DiskError, File, Outcome};
 use crate::entry::{Address, Units};
@@ -54,7 +55,7 @@ pub(super) struct Visit {
     cut: Cut,
     /// Reads before this one may still be using what the visit overwrites.
     pub(super) next_read: ReadId,
-    merger: Merger,
+    pub(super) merger: Merger,
 }
 
 impl Visit {
@@ -130,8 +131,9 @@ impl Visit {
             let key = segment.keys[segment.pages_of(&rest)].first();
             let blocks = rest.start..key.map_or(rest.end, |it| it.end.min(rest.end));
             let (touched, mut items, mut runs) = (recent.touched(&blocks), Vec::new(), Vec::new());
+            let touched = if self.merger.errand.is_some() { &[ALL_BLOCKS] } else { &touched[..] };
             for body in &bodies[segment.pages_of(&blocks)] {
-                page::decode_around(body, (&blocks, &touched), &mut items, &mut runs);
+                page::decode_around(body, (&blocks, touched), &mut items, &mut runs);
             }
             let rows = Rows { blocks, newest: segment.age.newest, items };
             let mut runs = runs.into_iter().peekable();
@@ -147,7 +149,7 @@ impl Visit {
             });
             (self.next, rows_left) = (rows.blocks.end, rows_left.saturating_sub(count));
         }
-        space.usable.add_slots(&mut self.merger.at_hand);
+        space.put_back(&mut self.merger.at_hand);
         if self.has_merged_enough(paging) {
             self.stage = Stage::Placing(self.drafts(contents.geometry().most_pages())?);
         }
@@ -188,6 +190,11 @@ impl Visit {
         drafts.iter().filter(|it| !it.pages.is_empty()).count() as u64
     }
 
+    /// If it has an errand, the block up to which that is done.
+    pub(super) fn errand_reached(&self) -> Option<u32> {
+        self.merger.errand.map(|it| if it.most == 0 { it.from } else { self.next })
+    }
+
     pub(super) fn lacks_slots(&self) -> bool {
         self.merger.lacks_slots
     }
@@ -216,13 +223,13 @@ impl Visit {
         }
         let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
         let ended = Ended { swept, old: self.old.drain(..).map(|it| it.0).collect(), bodies };
-        let output = Output::new(std::mem::take(&mut self.merger).moves, cells);
+        let output = Output::new(std::mem::take(&mut self.merger.moves), cells);
         self.stage = Stage::Writing(Box::new((output, ended)));
     }
 
     /// It has written nothing yet.
     pub(super) fn abandon(&mut self, space: &mut Space) {
-        space.usable.add_slots(&mut self.merger.taken);
+        space.put_back(&mut self.merger.taken);
     }
 }
 

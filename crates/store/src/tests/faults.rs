@@ -48,6 +48,7 @@ impl World {
         tuning.paging.unjournaled_blocks = rng.choice([24, 400]).unwrap();
         tuning.paging.burst = Duration::from_millis(rng.choice([2, 20, 200]).unwrap());
         tuning.paging.tidy_after = Duration::from_millis(rng.choice([5, 100, 900]).unwrap());
+        tuning.paging.breaks_borne *= seed % 2;
         let (blocks, stride) =
             (rng.choice([8, 60, 300]).unwrap(), rng.choice([16, 16, 70_000]).unwrap());
         let mut rig = Rig::new((blocks / 16 + 1) * stride, tuning);

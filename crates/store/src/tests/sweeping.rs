@@ -51,6 +51,55 @@ fn a_volume_stays_in_order_when_overwritten_and_returns_to_it_after_a_snapshot()
 }
 
 #[test]
+fn a_scattered_volume_is_put_in_order_through_writes_and_power_losses() {
+    let mut tuning = Tuning::tiny();
+    (tuning.paging.breaks_borne, tuning.paging.file_slots) = (0, 1 << 20);
+    let mut rig = Rig::new(BLOCKS, tuning);
+    for first in 0..8 {
+        rig.write((first..BLOCKS).step_by(8).map(|block| (block, block + 1)));
+        rig.sweep_all();
+    }
+    let breaks = |rig: &Rig| -> u32 {
+        rig.store.contents.directory.within(0..BLOCKS).map(|it| it.0.breaks).sum()
+    };
+    assert!(breaks(&rig) > BLOCKS / 2);
+    for block in 0..BLOCKS {
+        if block % 40 == 0 {
+            rig.restart();
+        }
+        rig.write([(block, block + 2)]);
+    }
+    rig.pass(Duration::from_secs(20));
+    assert!(rig.store.contents.frontier.is_none() && breaks(&rig) <= BLOCKS / 16);
+    assert_eq!(rig.read(0..BLOCKS), Vec::from_iter((0..BLOCKS).map(|it| (it, Some(it + 2)))));
+    assert_eq!(rig.store.used_bytes(), offset_of(BLOCKS));
+}
+
+#[test]
+fn the_sweep_leaves_the_disk_to_a_checkpoint_and_catches_up_afterwards() {
+    let mut rig = Rig::new(1 << 20, Tuning::default());
+    rig.tuning.paging.page_bytes = 128;
+    rig.restart();
+    let value = data(1);
+    let mut visits_in = |seconds: u32, each: usize| {
+        let before = rig.store.sweep.visits_made;
+        for _ in 0..100 * seconds {
+            assert!(rig.has_room(each));
+            for _ in 0..each {
+                let (volume, block) = (rig.store.contents().volume(), rig.rng.u32(..1 << 20));
+                rig.store.write(volume, block, value.clone(), Mark::Common);
+            }
+            rig.pass(Duration::from_millis(10));
+        }
+        rig.store.sweep.visits_made - before
+    };
+    visits_in(60, 2);
+    visits_in(1, 5);
+    assert_eq!(visits_in(2, 5), 0);
+    assert!(visits_in(2, 2) > 1);
+}
+
+#[test]
 fn a_write_with_a_cold_map_is_one_durable_write() {
     let mut rig = filled(Tuning::default());
     rig.restart();
