@@ -94,7 +94,7 @@ impl Pace {
         let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
         self.limit = (base + 3 * lag).min(possible);
         let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
-        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 4).min(capacity / 8 * 7).max(1);
+        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 2).min(capacity / 8 * 7).max(1);
         self.headroom = capacity.saturating_sub(log.reserved.saturating_sub(log.unused));
         let wanted = (capacity - self.lap).min(capacity / 2) as f64 / 2.0;
         self.pressure = (1.0 - self.headroom as f64 / wanted.max(1.0)).max(0.0);
