@@ -161,7 +161,8 @@ impl Sweep {
             self.passed = 0;
             self.news.take_if(|logged| *logged <= parts.commits.vouched.at);
         }
-        self.is_yielding = self.pace.may_yield() && !self.is_hurried() && parts.repairs.is_idle();
+        let is_needed = !parts.repairs.is_idle() || parts.contents.has_many_runs();
+        self.is_yielding = self.pace.may_yield() && !self.is_hurried() && !is_needed;
         self.choose(parts);
         let rows = self.depth() * ROWS_PER_DEPTH;
         if let Some(visit) = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging))

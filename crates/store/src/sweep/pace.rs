@@ -24,8 +24,9 @@ pub(crate) const LEAST_DEPTH: usize = 16;
 pub(crate) const MOST_DEPTH: usize = 128;
 /// The present rate of writes is averaged over this share of a [`Paging::burst`].
 const MOMENTS: f64 = 128.0;
-/// A burst has this many times the usual rate.
+/// A burst has this many times the usual rate, and more blocks in a moment than chance would bring.
 const BURST_FACTOR: f64 = 1.3;
+const LEAST_BURST_BLOCKS: f64 = 32.0;
 const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
 const LEAST_SLEEP: Duration = Duration::from_millis(20);
@@ -86,8 +87,9 @@ impl Pace {
         self.lag -= followed;
         self.usual *= 1.0 - passed;
         self.present *= (1.0 - passed * MOMENTS).max(0.0);
-        self.is_burst =
-            self.present > BURST_FACTOR * self.usual && self.lag as u64 > paging.min_log_blocks;
+        self.is_burst = self.present
+            > (BURST_FACTOR * self.usual).max(LEAST_BURST_BLOCKS * MOMENTS)
+            && self.lag as u64 > paging.min_log_blocks;
 
         let (lag, reserve) = (self.lag as u64, paging.record_reserve_blocks);
         let base = (contents.used_slots() / DATA_PER_LOG_BLOCK).max(paging.min_log_blocks);
