@@ -137,7 +137,8 @@ fn an_idle_resync_soon_opens_its_whole_window() {
     // No batch is confirmed, so all that is sent stays under way.
     pair.hang_disk(B, true);
     pair.limit_resync(None);
-    pair.run_for(millis(300));
+    // Three echoes, and the reads that the last sets off.
+    pair.run_for(millis(305));
     assert_eq!(blocks_copied(&pair), 16);
 }
 
