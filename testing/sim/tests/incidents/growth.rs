@@ -141,3 +141,17 @@ fn a_copy_keeps_its_size_through_a_growth_and_new_disks_and_its_promotion_shrink
     promote(&mut pair, A, copies[0], false).unwrap();
     assert_eq!((sizes(&pair), pair.read(A, 11)), ([12; 2], 0));
 }
+
+#[test]
+fn a_growth_is_answered_only_once_both_disks_have_it() {
+    for side in Side::BOTH {
+        let mut pair = small_pair(7);
+        pair.hang_disk(side, true);
+        let order = pair.start_command(A, grow_to(8));
+        pair.run_for(millis(100));
+        assert!(pair.take_answer(order).is_none());
+        pair.hang_disk(side, false);
+        pair.run_for(millis(100));
+        pair.take_answer(order).unwrap().unwrap();
+    }
+}
