@@ -348,7 +348,9 @@ impl Oracle {
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
         let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
-        if sight.evicts && self.is_promoting(side) {
+        // A promotion ends the link. One that still waits for the map may be overtaken by a resolve.
+        let stays_linked = self.nodes[side].claims.diverged && sight.link.is_some();
+        if sight.evicts && self.is_promoting(side) && !stays_linked {
             self.promoted(side, left);
         } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
             self.lost(side, Some(left));
