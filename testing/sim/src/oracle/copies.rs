@@ -433,7 +433,7 @@ impl Oracle {
             && node.state_on_link() == State::Resyncing
             && (node.status_without_history().freshness == Freshness::Current || node.lacks_lease())
             && !node
-                .status_without_history()
+                .status()
                 .history
                 .iter()
                 .map(|it| &it.id)
