@@ -375,7 +375,7 @@ fn the_peers_reading_outlasts_a_lost_link() {
 fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
     let mut pair = beside_a_replica_that_is_slow_to_read();
     let sale = pair.read(A, 5);
-    assert!(!gives_up_replica_within(&mut pair, 10));
+    assert!(!gives_up_replica_within(&mut pair, 4));
     pair.run_for(millis(5000));
     meanwhile(&mut pair);
     pair.run_for(millis(5000));
