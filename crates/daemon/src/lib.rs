@@ -132,9 +132,10 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
     supervisor.recovering();
     let origin = Moment::now();
-    let (path, waker) = (directory.memo(), starter.waker.clone());
+    let (path, Starter { choice, waker }) = (directory.memo(), starter.clone());
     let open_memo = move || {
-        let (file, bytes) = MemoFile::open(path)?;
+        let (mut file, bytes) = MemoFile::open(path)?;
+        file.use_engine(choice);
         anyhow::Ok((
             file.born_unix_millis(),
             file.may_be_own(),

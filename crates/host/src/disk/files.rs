@@ -169,7 +169,7 @@ impl Files {
             let prepared = all.prepare(opened?)?;
             all.files.push(prepared);
         }
-        for _ in (0..LOG_WRITERS).filter(|_| writable) {
+        for _ in (1..LOG_WRITERS).filter(|_| writable) {
             let prepared = all.prepare(options.open(directory.join(File::Log.name()))?)?;
             all.log_writers.push(prepared);
         }
@@ -238,7 +238,7 @@ impl Files {
         &self.files[file as usize]
     }
 
-    /// `again` is the same file, opened [`LOG_WRITERS`] more times.
+    /// `again` is the same file, opened for each of the [`LOG_WRITERS`] but the first.
     pub(super) fn put(&mut self, file: File, new: fs::File, again: Vec<fs::File>) {
         self.files[file as usize] = new;
         if file == File::Log {
@@ -247,7 +247,12 @@ impl Files {
     }
 
     pub(super) fn for_job(&self, job: &Job) -> &fs::File {
-        job.log_writer.map_or(self.get(job.file), |index| &self.log_writers[index])
+        self.locked_for(job).unwrap_or_else(|| &self.log_writers[job.log_writer - 1])
+    }
+
+    /// The same, if that is the descriptor which has the file's lock.
+    pub(super) fn locked_for(&self, job: &Job) -> Option<&fs::File> {
+        (job.log_writer == 0).then(|| self.get(job.file))
     }
 
     pub(super) fn finish(&self, job: Job) -> Outcome {

@@ -20,7 +20,7 @@ const LAST_PAUSE: Duration = Duration::from_millis(512);
 pub(super) struct Job {
     pub(super) file: File,
     /// See [`Syncs`](super::syncs::Syncs).
-    pub(super) log_writer: Option<usize>,
+    pub(super) log_writer: usize,
     action: Action,
     /// What is to be written, until the thread that makes the call has copied it to the buffer.
     parts: Vec<Bytes>,
@@ -85,7 +85,7 @@ impl Job {
                 (file, Action::Allocate { mode, offset, bytes })
             }
         };
-        Job { file, log_writer: None, action, parts: uncopied, done: 0, next_pause: FIRST_PAUSE }
+        Job { file, log_writer: 0, action, parts: uncopied, done: 0, next_pause: FIRST_PAUSE }
     }
 
     pub(super) fn kind(&self) -> Kind {

@@ -25,7 +25,7 @@ pub use self::files::changed_at;
 pub(crate) use self::files::lacks;
 pub use self::files::{Files, SEAL};
 pub(crate) use self::identity::birth;
-use self::ring::Ring;
+pub(crate) use self::ring::Ring;
 use self::workers::Batching;
 pub use self::workers::Engine;
 
@@ -40,10 +40,9 @@ pub enum DiskEngine {
 /// Its threads share the caller's table of descriptors, and only they use the files. So the engine
 /// itself may go to a thread with another table.
 pub fn engine(choice: DiskEngine, files: Files, waker: Arc<Waker>) -> io::Result<Engine> {
-    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
     let batching = if choice == DiskEngine::Threads {
         Batching::None
-    } else if rustix::fs::fstatfs(files.get(File::Blocks))?.f_type == TMPFS_MAGIC {
+    } else if is_in_memory(files.get(File::Blocks)) {
         Batching::InTurn
     } else if let Err(error) = Ring::open() {
         log!("io_uring is not available ({error}); using only threads for the disk");
@@ -52,6 +51,11 @@ pub fn engine(choice: DiskEngine, files: Files, waker: Arc<Waker>) -> io::Result
         Batching::Ring
     };
     Engine::start(files, waker, batching)
+}
+
+/// A ring would only hand its transfers to another thread.
+pub(crate) fn is_in_memory(file: &std::fs::File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == nix::libc::TMPFS_MAGIC)
 }
 
 #[cfg(test)]

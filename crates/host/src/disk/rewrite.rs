@@ -112,7 +112,7 @@ impl Files {
         ensure_alone()?;
         ensure_room(*left)?;
         let draft = open(OFlags::CREATE | OFlags::EXCL)?;
-        let again = (0..LOG_WRITERS)
+        let again = (1..LOG_WRITERS)
             .map(|_| self.prepare(open(OFlags::NOFOLLOW)?))
             .collect::<io::Result<_>>()?;
         draft.try_lock()?;

@@ -1,30 +1,35 @@
 //! A thread's own io_uring, with which one system call starts a batch of transfers and waits for it.
 //! The device hears of them all at once.
+//!
+//! A durable write goes through it too. The kernel then sends the flush itself, from the core that has
+//! heard of the write's end, and the thread can watch for the outcome.
 
 #![allow(unsafe_code)]
 
+use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use io_uring::types::{Fd, SubmitArgs, Timespec};
-use io_uring::{IoUring, opcode, squeue};
-use rustix::io::Errno;
+use io_uring::{IoUring, cqueue, opcode, squeue};
+use rustix::io::{Errno, ReadWriteFlags};
 use twinvol_store::disk::{OpId, Outcome};
 
 use super::Files;
 use super::job::{Call, Job, Kind};
+use crate::system::vigil;
 
 pub(super) const DEPTH: u16 = 64;
 /// What has finished by then is reported, so that a slow disk is not taken for hung.
 const REPORT_EVERY: Timespec = Timespec::new().nsec(20_000_000);
 const RETRY: Duration = Duration::from_millis(1);
 
-pub(super) struct Ring(IoUring);
+pub(crate) struct Ring(IoUring);
 
 impl Ring {
     /// For the calling thread alone.
-    pub(super) fn open() -> io::Result<Ring> {
+    pub(crate) fn open() -> io::Result<Ring> {
         // Cooperative completion needs Linux 5.19. Deferred completion would spare wake-ups too, but a
         // killed thread's transfers would then keep the files locked for as long as any other thread hangs.
         let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH.into());
@@ -55,9 +60,7 @@ impl Ring {
             let outcomes = Vec::from_iter(self.0.completion().map(|completion| {
                 let index = usize::try_from(completion.user_data()).expect("it was an index");
                 let (id, job) = jobs[index].take().expect("each entry completes once");
-                let code = completion.result();
-                let result = usize::try_from(code).map_err(|_| io::Error::from_raw_os_error(-code));
-                (id, files.finish_from(job.advance(result)))
+                (id, files.finish_from(job.advance(result_of(&completion))))
             }));
             left -= outcomes.len();
             if left == 0 {
@@ -66,6 +69,36 @@ impl Ring {
             } else if !outcomes.is_empty() {
                 early(outcomes);
             }
+        }
+    }
+
+    /// Any one job.
+    pub(super) fn finish(&mut self, files: &Files, mut job: Job) -> Outcome {
+        if let Some(file) = files.locked_for(&job)
+            && let Call::Write { offset, from, flags: ReadWriteFlags::DSYNC } = job.next_call()
+        {
+            let result = self.write_durably(file, from, offset);
+            return files.finish_from(job.advance(result));
+        }
+        files.finish(job)
+    }
+
+    /// The write may outlast this process. It keeps `file` open meanwhile, which must therefore hold the
+    /// lock that the next daemon waits for.
+    pub(crate) fn write_durably(&mut self, file: &File, from: &[u8], offset: u64) -> io::Result<usize> {
+        let write = opcode::Write::new(Fd(file.as_raw_fd()), from.as_ptr(), length(from));
+        let write = write.offset(offset).rw_flags(ReadWriteFlags::DSYNC.bits().cast_signed());
+        // SAFETY: `from` stays borrowed until the write has completed, and nothing here panics meanwhile.
+        unsafe { self.0.submission().push(&write.build()) }.expect("the last batch has left the queue");
+        if vigil::is_kept() {
+            self.enter(0);
+            vigil::watch(|| !self.0.completion().is_empty());
+        }
+        loop {
+            if let Some(completion) = self.0.completion().next() {
+                return result_of(&completion);
+            }
+            self.enter(1);
         }
     }
 
@@ -81,9 +114,17 @@ impl Ring {
     }
 }
 
+fn length(bytes: &[u8]) -> u32 {
+    u32::try_from(bytes.len()).expect("a transfer is short")
+}
+
+fn result_of(completion: &cqueue::Entry) -> io::Result<usize> {
+    let code = completion.result();
+    usize::try_from(code).map_err(|_| io::Error::from_raw_os_error(-code))
+}
+
 fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
     let fd = Fd(files.for_job(job).as_raw_fd());
-    let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("a batch is short");
     match job.next_call() {
         Call::Read { offset, into } => {
             let length = length(into);

@@ -26,7 +26,7 @@ impl Syncs {
         if is_ours {
             let free = (0..LOG_WRITERS).filter(|&it| self.running[it].is_none());
             let chosen = free.min_by_key(|&it| !self.suspect[it]).expect("the store runs no more");
-            (self.running[chosen], job.log_writer) = (Some(id), Some(chosen));
+            (self.running[chosen], job.log_writer) = (Some(id), chosen);
         }
         job
     }

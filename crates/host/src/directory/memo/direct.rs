@@ -8,17 +8,20 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use twinvol_memo_file::{PAGE_BYTES, Pages};
 
+use crate::disk::Ring;
+
 /// Writes whole pages, so that none has to be read first.
 #[derive(Default)]
 pub(super) struct PageWriter {
     memory: Vec<u8>,
     is_refused: bool,
+    pub(super) ring: Option<Ring>,
 }
 
 impl PageWriter {
     /// A page at a time, or the cache keeps them in one piece, which each sync then writes whole.
     pub(super) fn write_to_cache(&mut self, file: &File, pages: &Pages) -> io::Result<()> {
-        pages.iter().try_for_each(|(at, page)| file.write_all_at(self.aligned(&[page]), *at))
+        pages.iter().try_for_each(|(at, page)| file.write_all_at(aligned(&mut self.memory, &[page]), *at))
     }
 
     /// False if that cannot be done in one call.
@@ -27,23 +30,27 @@ impl PageWriter {
         let Some(&(at, _)) = pages.first().filter(|_| is_one_run && !self.is_refused) else {
             return Ok(false);
         };
-        let bytes = self.aligned(&Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
-        let written = fcntl_setfl(file, OFlags::DIRECT)
-            .and_then(|()| pwritev2(file, &[IoSlice::new(bytes)], at, ReadWriteFlags::DSYNC));
+        let bytes = aligned(&mut self.memory, &Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
+        let ring = self.ring.as_mut().filter(|_| file.try_lock().is_ok());
+        let written = fcntl_setfl(file, OFlags::DIRECT).and_then(|()| match ring {
+            Some(ring) => (ring.write_durably(file, bytes, at))
+                .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)),
+            None => pwritev2(file, &[IoSlice::new(bytes)], at, ReadWriteFlags::DSYNC),
+        });
         let is_whole = written.map(|count| count == bytes.len());
         fcntl_setfl(file, OFlags::empty())?;
         self.is_refused = matches!(is_whole, Err(Errno::INVAL | Errno::OPNOTSUPP | Errno::NOSYS));
         Ok(!self.is_refused && is_whole?)
     }
+}
 
-    fn aligned(&mut self, pages: &[&[u8]]) -> &[u8] {
-        self.memory.clear();
-        self.memory.resize((pages.len() + 1) * PAGE_BYTES, 0);
-        let start = self.memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        let aligned = &mut self.memory[start..][..pages.len() * PAGE_BYTES];
-        for (place, page) in aligned.chunks_mut(PAGE_BYTES).zip(pages) {
-            place[..page.len()].copy_from_slice(page);
-        }
-        aligned
+fn aligned<'a>(memory: &'a mut Vec<u8>, pages: &[&[u8]]) -> &'a [u8] {
+    memory.clear();
+    memory.resize((pages.len() + 1) * PAGE_BYTES, 0);
+    let start = memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    let aligned = &mut memory[start..][..pages.len() * PAGE_BYTES];
+    for (place, page) in aligned.chunks_mut(PAGE_BYTES).zip(pages) {
+        place[..page.len()].copy_from_slice(page);
     }
+    aligned
 }

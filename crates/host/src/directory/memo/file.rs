@@ -17,7 +17,7 @@ use super::lease::Lease;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
 use crate::directory::sync_directory;
-use crate::disk::{birth, changed_at};
+use crate::disk::{DiskEngine, Ring, birth, changed_at, is_in_memory};
 use crate::units::unix_time;
 
 /// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
@@ -102,6 +102,13 @@ impl MemoFile {
         remove_stamp_left_behind(&memo.path)?;
         let _or_it_stays_in_the_word = late.as_ref().map(|late| memo.take_in(late));
         Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
+    }
+
+    /// The same choice as for the store's files.
+    pub fn use_engine(&mut self, choice: DiskEngine) {
+        let suits = choice == DiskEngine::IoUring && !self.file.as_deref().is_some_and(is_in_memory);
+        let suits = suits && twinvol_store::knob!("r", 0) > 0;
+        self.writer.ring = suits.then(Ring::open).and_then(Result::ok);
     }
 
     /// Saves the late memo that the last daemon left.
