@@ -22,8 +22,10 @@ const FOR_A_WRITE: u32 = 3;
 
 /// Writes in flight, on average.
 const CROWD: f32 = 4.0;
-/// After a slow yield it only sleeps, for this many times as long.
-const ABSTINENCE: u32 = 300;
+/// For a slow yield it only sleeps, this many times as long.
+const ABSTINENCE: u32 = 100;
+/// So much of that is remitted, since any core has a short task now and then.
+const REMITTED: Duration = Duration::from_secs(1);
 const LONGEST_ABSTINENCE: Duration = Duration::from_secs(2);
 
 const EVENTS_PER_LOOK: usize = 256;
@@ -109,10 +111,10 @@ impl Waiter {
     ) -> io::Result<Duration> {
         let start = Instant::now();
         if let Some(took) = vigil::take_slow_yield() {
-            self.only_sleeps_until =
-                start + took.saturating_mul(ABSTINENCE).min(LONGEST_ABSTINENCE);
+            let until = self.only_sleeps_until.max(start) + took.min(REMITTED) * ABSTINENCE;
+            self.only_sleeps_until = until.min(start + REMITTED + LONGEST_ABSTINENCE);
         }
-        let spin = spin && start >= self.only_sleeps_until;
+        let spin = spin && start + REMITTED >= self.only_sleeps_until;
         let look_for = if spin { self.time_to_look(self.has_writes) } else { Duration::ZERO };
         let keeps_vigil =
             spin && self.cores >= MIN_CORES_FOR_VIGIL && !self.time_to_look(true).is_zero();
