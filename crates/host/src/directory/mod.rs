@@ -344,6 +344,14 @@ impl Directory {
             "{} is locked: another twinvol is already running on it; stop that one first",
             self.path.display()
         );
+        // The kernel may still be saving the memo of a daemon that was killed.
+        let nonblocking = OFlags::NONBLOCK.bits().cast_signed();
+        let memo = OpenOptions::new().read(true).custom_flags(nonblocking).open(self.memo());
+        ensure!(
+            memo.and_then(|memo| lock_within(&memo, LOCK_PATIENCE)).unwrap_or(true),
+            "{} is locked: an earlier write to it has not finished; check that disk",
+            self.memo().display()
+        );
         Ok(Lock { _file: file })
     }
 
@@ -362,8 +370,8 @@ impl Directory {
     }
 
     /// A daemon that has ended keeps its lock for as long as a disk hangs on to one of its threads. It
-    /// runs no more code, and the store's files have locks of their own. The memo and the audit log have
-    /// none, so a write to those must end first. Returns whether there was such a lock, which is then
+    /// runs no more code, and the store's files have locks of their own. A thread's write to the memo or
+    /// the audit log has none, and so must end first. Returns whether there was such a lock, which is then
     /// out of the way.
     pub fn break_lock_of_dead(&self) -> io::Result<bool> {
         let (path, directory) = (self.path.join(LOCK), File::open(&self.path)?);

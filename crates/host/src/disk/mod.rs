@@ -100,6 +100,14 @@ mod tests {
         let blocks = run((0..600).map(|index| read(index, 4096)).collect());
         assert_eq!(blocks, (0..600).map(block).collect::<Vec<_>>());
 
+        crate::system::vigil::keep(true);
+        let parts = vec![block(1), block(2)];
+        run(vec![Op::WriteDurably { file: File::Log, offset: 4096, parts: parts.clone() }]);
+        assert_eq!(
+            run(vec![Op::Read { file: File::Log, offset: 4096, bytes: 8192 }])[0],
+            parts.concat()
+        );
+
         // The buffers are dirty by now, and what lies past the end must still read as zeros.
         drop(blocks);
         assert_eq!(run(vec![read(599, 8192)])[0], [&block(599)[..], &[0; 4096]].concat());

@@ -1,8 +1,8 @@
 //! A thread's own io_uring, with which one system call starts a batch of transfers and waits for it.
 //! The device hears of them all at once.
 //!
-//! A durable write goes through it too. The kernel then sends the flush itself, from the core that has
-//! heard of the write's end, and the thread can watch for the outcome.
+//! In a [`vigil`], a durable write goes through it too. The kernel then sends the flush itself, from the
+//! core that has heard of the write's end, and the thread can watch for the outcome.
 
 #![allow(unsafe_code)]
 
@@ -38,14 +38,17 @@ impl Ring {
         has_timeouts.then_some(Ring(ring)).ok_or(io::ErrorKind::Unsupported.into())
     }
 
-    /// At most [`DEPTH`] reads, or as many writes. Returns the last outcomes, and reports the `early`
-    /// ones. Each read may have its own client, whereas writes wait for one sync.
+    /// Any one job, or at most [`DEPTH`] reads, or as many writes. Returns the last outcomes, and reports
+    /// the `early` ones. Each read may have its own client, whereas writes wait for one sync.
     pub(super) fn run(
         &mut self,
         files: &Files,
         batch: Vec<(OpId, Job)>,
         mut early: impl FnMut(Vec<(OpId, Outcome)>),
     ) -> Vec<(OpId, Outcome)> {
+        if batch.len() == 1 {
+            return batch.into_iter().map(|(id, job)| (id, self.finish(files, job))).collect();
+        }
         let (mut left, are_reads) = (batch.len(), batch[0].1.kind() == Kind::Reads);
         // A panic must not free what the kernel still uses.
         let mut jobs = std::mem::ManuallyDrop::new(Vec::from_iter(batch.into_iter().map(Some)));
@@ -72,9 +75,8 @@ impl Ring {
         }
     }
 
-    /// Any one job.
-    pub(super) fn finish(&mut self, files: &Files, mut job: Job) -> Outcome {
-        if let Some(file) = files.locked_for(&job)
+    fn finish(&mut self, files: &Files, mut job: Job) -> Outcome {
+        if let Some(file) = files.locked_for(&job).filter(|_| vigil::is_kept())
             && let Call::Write { offset, from, flags: ReadWriteFlags::DSYNC } = job.next_call()
         {
             let result = self.write_durably(file, from, offset);
@@ -85,15 +87,19 @@ impl Ring {
 
     /// The write may outlast this process. It keeps `file` open meanwhile, which must therefore hold the
     /// lock that the next daemon waits for.
-    pub(crate) fn write_durably(&mut self, file: &File, from: &[u8], offset: u64) -> io::Result<usize> {
+    pub(crate) fn write_durably(
+        &mut self,
+        file: &File,
+        from: &[u8],
+        offset: u64,
+    ) -> io::Result<usize> {
         let write = opcode::Write::new(Fd(file.as_raw_fd()), from.as_ptr(), length(from));
         let write = write.offset(offset).rw_flags(ReadWriteFlags::DSYNC.bits().cast_signed());
         // SAFETY: `from` stays borrowed until the write has completed, and nothing here panics meanwhile.
-        unsafe { self.0.submission().push(&write.build()) }.expect("the last batch has left the queue");
-        if vigil::is_kept() {
-            self.enter(0);
-            vigil::watch(|| !self.0.completion().is_empty());
-        }
+        unsafe { self.0.submission().push(&write.build()) }
+            .expect("the last batch has left the queue");
+        self.enter(0);
+        vigil::watch(|| !self.0.completion().is_empty());
         loop {
             if let Some(completion) = self.0.completion().next() {
                 return result_of(&completion);

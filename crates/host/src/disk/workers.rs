@@ -220,7 +220,7 @@ impl Tools {
         let mut ring = open();
         while let Some((line, batch)) = self.next_batch() {
             ring = ring.or_else(open);
-            let last = match ring.as_mut().filter(|_| batch.len() > 1) {
+            let last = match &mut ring {
                 Some(ring) => ring.run(&self.files, batch, |early| self.report(early, None)),
                 None => batch.into_iter().map(|(id, job)| (id, self.files.finish(job))).collect(),
             };

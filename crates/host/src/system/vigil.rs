@@ -2,7 +2,7 @@
 //!
 //! To wake a thread takes tens of microseconds, of which the waker pays a third. So while the event loop
 //! polls, it keeps a *vigil*: the threads that write the log and the memo then poll too, for their next
-//! write. journal/lone-write.md has the figures.
+//! write and for its end. journal/lone-write.md has the figures.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -9,6 +9,7 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use twinvol_memo_file::{PAGE_BYTES, Pages};
 
 use crate::disk::Ring;
+use crate::system::vigil;
 
 /// Writes whole pages, so that none has to be read first.
 #[derive(Default)]
@@ -21,7 +22,9 @@ pub(super) struct PageWriter {
 impl PageWriter {
     /// A page at a time, or the cache keeps them in one piece, which each sync then writes whole.
     pub(super) fn write_to_cache(&mut self, file: &File, pages: &Pages) -> io::Result<()> {
-        pages.iter().try_for_each(|(at, page)| file.write_all_at(aligned(&mut self.memory, &[page]), *at))
+        pages
+            .iter()
+            .try_for_each(|(at, page)| file.write_all_at(aligned(&mut self.memory, &[page]), *at))
     }
 
     /// False if that cannot be done in one call.
@@ -30,12 +33,16 @@ impl PageWriter {
         let Some(&(at, _)) = pages.first().filter(|_| is_one_run && !self.is_refused) else {
             return Ok(false);
         };
-        let bytes = aligned(&mut self.memory, &Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
-        let ring = self.ring.as_mut().filter(|_| file.try_lock().is_ok());
-        let written = fcntl_setfl(file, OFlags::DIRECT).and_then(|()| match ring {
-            Some(ring) => (ring.write_durably(file, bytes, at))
-                .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)),
-            None => pwritev2(file, &[IoSlice::new(bytes)], at, ReadWriteFlags::DSYNC),
+        let bytes =
+            aligned(&mut self.memory, &Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
+        let written = fcntl_setfl(file, OFlags::DIRECT).and_then(|()| match &mut self.ring {
+            // Only for the write, since a sync that hangs must not keep the next daemon out.
+            Some(ring) if vigil::is_kept() && file.try_lock().is_ok() => {
+                let written = ring.write_durably(file, bytes, at);
+                let errno = |error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
+                file.unlock().and(written).map_err(errno)
+            }
+            _ => pwritev2(file, &[IoSlice::new(bytes)], at, ReadWriteFlags::DSYNC),
         });
         let is_whole = written.map(|count| count == bytes.len());
         fcntl_setfl(file, OFlags::empty())?;

@@ -106,8 +106,8 @@ impl MemoFile {
 
     /// The same choice as for the store's files.
     pub fn use_engine(&mut self, choice: DiskEngine) {
-        let suits = choice == DiskEngine::IoUring && !self.file.as_deref().is_some_and(is_in_memory);
-        let suits = suits && twinvol_store::knob!("r", 0) > 0;
+        let suits =
+            choice == DiskEngine::IoUring && !self.file.as_deref().is_some_and(is_in_memory);
         self.writer.ring = suits.then(Ring::open).and_then(Result::ok);
     }
 
