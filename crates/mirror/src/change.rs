@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Store, VersionId, checksum, offset_of};
+use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Store, VersionId, offset_of};
 
 use crate::api::MAX_REQUEST_BYTES;
 
@@ -263,17 +263,6 @@ impl Change {
         })
     }
 
-    /// Of where it goes, and of its data.
-    pub(crate) fn hash(&self) -> u32 {
-        let hash = |piece: &Body| match piece {
-            Body::Data(data) => checksum(self.first_block, data),
-            Body::Zeros(length) | Body::Holes(length) | Body::Allocated(length) => {
-                checksum(self.first_block, &length.to_le_bytes())
-            }
-        };
-        self.pieces.iter().map(hash).fold(0, chained)
-    }
-
     /// Each piece with its blocks.
     fn placed(&self) -> impl Iterator<Item = (Range<u32>, &Body)> {
         self.pieces.iter().scan(self.first_block, |next, piece| {
@@ -311,20 +300,22 @@ impl Change {
         self.pieces = pieces;
     }
 
-    /// The caller has found room for [`Self::data_blocks`].
-    pub(crate) fn apply(&self, version: VersionId, mark: Mark, store: &mut Store) {
+    /// The caller has found room for [`Self::data_blocks`]. Returns a hash of where it goes, and of its data.
+    pub(crate) fn apply(&self, version: VersionId, mark: Mark, store: &mut Store) -> u32 {
         // A record for each piece might not fit into a commit.
-        let (mut zeros, mut holes) = (BlockSet::new(), BlockSet::new());
+        let (mut zeros, mut holes, mut hash) = (BlockSet::new(), BlockSet::new(), 0);
         for (blocks, piece) in self.placed() {
+            hash = [blocks.start, blocks.end].into_iter().fold(hash, chained);
             match piece {
                 Body::Zeros(_) => zeros.insert_range(blocks),
                 Body::Holes(_) => holes.insert_range(blocks),
                 Body::Allocated(_) => blocks.for_each(|block| {
-                    store.write_to_slot(version, block, Bytes::from_static(&ZEROS), mark)
+                    store.write_to_slot(version, block, Bytes::from_static(&ZEROS), mark);
                 }),
                 Body::Data(data) => {
                     for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
-                        store.write(version, block, data.slice(at..at + BLOCK_BYTES), mark);
+                        let data = data.slice(at..at + BLOCK_BYTES);
+                        hash = chained(hash, store.write(version, block, data, mark).unwrap_or(0));
                     }
                 }
             }
@@ -335,5 +326,6 @@ impl Change {
                 store.log(Record::Zero { version, blocks, mark });
             }
         }
+        hash
     }
 }

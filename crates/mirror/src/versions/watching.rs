@@ -46,10 +46,12 @@ impl Versions {
         self.space.frozen.values_mut().for_each(|left| *left = None);
     }
 
-    pub(super) fn apply(&mut self, change: &Change, version: VersionId, mark: Mark) {
-        change.apply(version, mark, &mut self.store);
+    /// Returns its hash.
+    pub(super) fn apply(&mut self, change: &Change, version: VersionId, mark: Mark) -> u32 {
+        let hash = change.apply(version, mark, &mut self.store);
         let is_own = !self.comparisons.is_empty() && change.fills_slots();
         self.touch(version, change.blocks(), is_own);
+        hash
     }
 
     pub(super) fn zero(&mut self, version: VersionId, blocks: BlockSet, mark: Mark) {

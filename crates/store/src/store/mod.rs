@@ -139,19 +139,34 @@ impl Store {
         Map { contents, cache, parking, written: commits.durable_end.block }
     }
 
-    /// Writes one block, for which there is [`Room`](crate::Room). Zeros become a hole.
-    pub fn write(&mut self, version: VersionId, block: u32, data: Bytes, mark: Mark) {
+    /// Writes one block, for which there is [`Room`](crate::Room). Zeros become a hole. Returns the
+    /// checksum of any other data.
+    pub fn write(
+        &mut self,
+        version: VersionId,
+        block: u32,
+        data: Bytes,
+        mark: Mark,
+    ) -> Option<u32> {
         if crate::is_zero(&data) {
-            return self.log(Record::Zero { version, blocks: (block..block + 1).into(), mark });
+            self.log(Record::Zero { version, blocks: (block..block + 1).into(), mark });
+            return None;
         }
-        self.write_to_slot(version, block, data, mark);
+        Some(self.write_to_slot(version, block, data, mark))
     }
 
     /// The same, but zeros take their space too.
-    pub fn write_to_slot(&mut self, version: VersionId, block: u32, data: Bytes, mark: Mark) {
-        let written = Written { version, block, checksum: checksum(block, &data) };
-        self.put(&Change::Put(written, mark), data);
+    pub fn write_to_slot(
+        &mut self,
+        version: VersionId,
+        block: u32,
+        data: Bytes,
+        mark: Mark,
+    ) -> u32 {
+        let checksum = checksum(block, &data);
+        self.put(&Change::Put(Written { version, block, checksum }, mark), data);
         self.commits.open.client_blocks += usize::from(mark != Mark::Fetched);
+        checksum
     }
 
     /// Records a block of which only the checksum is known. It then is like any damaged block: reads

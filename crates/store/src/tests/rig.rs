@@ -147,7 +147,7 @@ impl Rig {
         assert!(self.has_room(values.len()));
         values
             .into_iter()
-            .for_each(|(block, it)| self.store.write(volume, block, data(it), Mark::Alone));
+            .for_each(|(block, it)| _ = self.store.write(volume, block, data(it), Mark::Alone));
         self.commit();
     }
 
