@@ -17,7 +17,9 @@ struct Live {
 impl Live {
     fn new(node: &Node, mkfs: Option<&str>) -> Live {
         let (volume, point) = (FuseFile::new(&[&node.uri().to_string()]), MountPoint::new());
-        mkfs.inspect(|mkfs| drop(tool(mkfs, &["-q", text(&volume.path())])));
+        mkfs.inspect(|mkfs| {
+            drop(tool("sh", &["-c", &format!("{mkfs} -q $0"), text(&volume.path())]))
+        });
         let is_xfs = tool("blkid", &["-p", text(&volume.path())]).contains(r#""xfs""#);
         let options = if is_xfs && mkfs.is_none() { "loop,nouuid" } else { "loop" };
         tool("mount", &["-o", options, text(&volume.path()), text(&point.0)]);
@@ -46,7 +48,7 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
     pair.separate();
     let b = Live::new(&pair.b, None);
     // It all stays in the cache until a later second than that of the files' times.
-    a.run("echo a >>sales; echo a >>of-a; mv old new; echo a >>new; ln of-a link; cp same t; mv t saved; chmod 600 mode; touch d/blank; sleep 1");
+    a.run("echo a >>sales; echo a 1<>d/gone; echo a >>of-a; mv old new; echo a >>new; ln of-a link; cp same t; mv t saved; chmod 600 mode; touch d/blank; sleep 1");
     b.run(r"echo b >>sales; echo b >>of-b; rm d/gone d/empty; echo b >$'\e[2J\n\xff'");
     assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "/of-a");
     pair.rejoin("diverged");
@@ -58,6 +60,7 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
             changes(&sides[0]),
             [
                 "added /d/blank",
+                "*written /d/gone",
                 "added /link",
                 "touched /mode",
                 "renamed /new",
@@ -71,7 +74,7 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
             [
                 "added /\x1b[2J\n\u{fffd}",
                 "removed /d/empty",
-                "removed /d/gone",
+                "*removed /d/gone",
                 "written /of-b",
                 "*written /sales"
             ]
@@ -106,7 +109,7 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
 
 #[test]
 fn each_sides_files_in_ext4_are_named_and_can_be_read_beside_the_live_mount() {
-    each_sides_files_are_named_and_can_be_read("mkfs.ext4");
+    each_sides_files_are_named_and_can_be_read("mkfs.ext4 -O inline_data");
 }
 
 #[test]

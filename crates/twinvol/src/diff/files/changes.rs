@@ -78,7 +78,7 @@ pub(super) fn between(sides: &[Side; 2]) -> [Vec<Change<'_>>; 2] {
                 let replaces = namesake.is_some_and(|it| !judge.turned().has_added(it));
                 changes[side].push(change(entry, if replaces { How::Written } else { How::Added }));
             } else {
-                changes[side].extend(entry.has_new_data.then(|| change(entry, How::Written)));
+                changes[side].extend(judge.of_survivor(entry));
                 changes[1 - side].extend(namesake.is_none().then(|| change(entry, How::Removed)));
             }
         }
@@ -152,6 +152,16 @@ impl<'a> Judge<'a> {
         } else {
             is_ours.then(|| change(ours, How::Touched))
         }
+    }
+
+    /// For a file that the other side has removed or replaced.
+    fn of_survivor(&self, ours: &'a Entry) -> Option<Change<'a>> {
+        let Inode { modified, changed, is_directory, .. } = ours.inode;
+        let is_written = ours.has_new_data
+            || self.is_late(modified)
+            || (ours.may_have_new_data && self.may_be_late(modified));
+        let how = if is_written { How::Written } else { How::Touched };
+        (!is_directory && (is_written || self.is_late(changed))).then(|| change(ours, how))
     }
 
     /// Or else a directory above it has moved, or the other side has moved it.

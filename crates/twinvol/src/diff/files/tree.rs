@@ -29,7 +29,7 @@ pub(super) struct Entry {
     pub(super) inode: Inode,
     /// Some of its data is in blocks that this side wrote,
     pub(super) has_new_data: bool,
-    /// or may be, since a file system with smaller blocks puts several files in one of ours,
+    /// or may be, since smaller blocks, or data that is kept in inodes, put several files in one of ours,
     pub(super) may_have_new_data: bool,
     /// and some that it shares with no other file is not.
     pub(super) has_old_data: bool,
@@ -103,7 +103,7 @@ fn read_directory(
         let child = child?;
         let (name, found) = (child.file_name(), child.metadata()?);
         let mut entry = Entry::new([path, b"/", name.as_bytes()].concat().into(), &found);
-        if found.is_file() && found.blocks() > 0 {
+        if found.is_file() && found.len() > 0 {
             entry.note_extents(open_in(&directory, name.as_bytes())?, written)?;
         }
         into.push(entry);
@@ -131,11 +131,9 @@ impl Entry {
     }
 
     fn note_extents(&mut self, file: File, written: &Written<'_>) -> io::Result<()> {
-        // Data that is kept in the inode shares its block with other files.
-        let no_blocks = FiemapExtentFlags::DATA_INLINE | FiemapExtentFlags::UNWRITTEN;
         for extent in Fiemap::new(file) {
             let extent = extent?;
-            if !extent.fe_flags.intersects(no_blocks) {
+            if !extent.fe_flags.contains(FiemapExtentFlags::UNWRITTEN) {
                 let first = written.start + extent.fe_physical;
                 self.note_data(
                     first..first + extent.fe_length,
