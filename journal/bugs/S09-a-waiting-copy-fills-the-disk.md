@@ -1,0 +1,21 @@
+# S9: A copy that waits for the auditor fills both disks
+
+Status: fixed
+Found by: an operator's trial, with disks half as large again as the volume.
+
+## How it showed
+
+A copy of one sale grew with each overwrite, until mirroring stopped. The runbook had said that it could wait, and nothing showed its cost.
+
+## Cause
+
+`copies` gave only the blocks that the loser wrote. `SPACE_LOW` came at the last tenth of the disk.
+
+## Fix
+
+`copies`, the metrics and the fleet show what each copy pins. `COPY_OUTGROWS_DISK` warns as soon as the rest of the volume would not fit, with the way out, and with the time left once there is a rate.
+A copy that is left all the same still fills the disk, since it is never given up on both nodes.
+
+## Tests
+
+`a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown`, with real processes.

@@ -1,0 +1,39 @@
+# Importing an image
+
+## The problem
+
+An image could be restored only by writing over the volume with `qemu-img`. That kept no copy and left no entry in the audit log. If it was interrupted, half an image passed for the volume. A second pass wrote everything again.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| Write through the volume, behind a mark that says "half imported" (not built) | Both disks work at once | Every opening, backup, snapshot and takeover on both nodes must heed the mark. A pipe turns out to be short only at its end, and must then be undone |
+| **Fill a branch, and switch to it** | Nothing changes until one commit. No new state crosses the link | The other node begins only afterwards. An interrupted import begins afresh |
+| Fill a branch on both nodes (not built) | Both of those advantages | The two branches must be proved equal after each cut, which is a second kind of feed |
+
+The switch counts as one write, made alone. So marks, verdicts and losses need no new rule, and an import in a cut can only diverge.
+
+## Its rate
+
+`scripts/time-import target/release/twinvol 3`, three runs on an idle 32-core EPYC, in MiB/s. Both nodes share one disk. The host disturbed the first run.
+
+| | Until the first node has read it | Until both have it |
+|---|---|---|
+| `dd`, direct | 1,105, 1,886, 2,110 | |
+| Into a blank volume | 709, 1,740, 1,540 | 316, 577, 573 |
+| Over another image, which is kept | 401, 1,130, 1,020 | 205, 456, 428 |
+| Again, unchanged | 546, 2,150, 1,950 | 538, 2,103, 1,903 |
+
+The aim was 0.8 of the disk. Into a blank volume, the first node reaches 0.64, 0.92 and 0.73, and sales can begin then. That leaves out its last 32 MiB and the switch.
+The whole command reaches 0.3, and so misses the aim. The two nodes work one after the other, which alone caps it at 0.5, and the resync runs at about 900 MiB/s.
+On a busy machine the first node also wrote 1.7 bytes for each imported one; fresh zones are zeroed first, but the shares were not isolated. The third option is the way on.
+
+## Choices
+
+- **A short image.** A raw image does not say how long it is. Accepting every short one would pass a broken pipe for a restore. So it needs a file system or a table that fits in it, a device, or `--size`.
+- **Which old volume is needless.** "Any that is an untouched import" would drop Monday's image for Tuesday's. So the source must be the same too: its path, and the file system's or table's id. A pipe or device without an id always leaves a copy.
+- **Devices are read directly.** A mounted file system writes past the device's cache, so a second pass could read the first one's blocks.
+- **The peer keeps its own old volume as the copy.** At first it dropped that at its switch, and fetched it again: 1 GiB more for each that differed.
+
+The simulator's oracle knows nothing of imports. They are tested on bare nodes, with a crash or a power loss after each turn.
