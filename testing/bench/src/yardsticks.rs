@@ -88,10 +88,10 @@ pub(crate) enum Copying {
     ScatteredBeside(u32),
 }
 
-/// The better of two runs. In the second the target is held back, since by itself it may take more of a
+/// The better of two runs. In the second the faster stream is held back, since it may take more of a
 /// shared disk than a copy would.
 pub(crate) fn fio_copying(how: Copying, from: &Path, to: &Path, time: Duration) -> Result<f64> {
-    let rates = |most_written: u64| -> Result<[u64; 2]> {
+    let rates = |most: u64| -> Result<[u64; 2]> {
         let mut fio = tied_command("fio");
         fio.args("--output-format=json --thread --time_based --norandommap".split(' '));
         fio.args(["--direct=1", "--ioengine=io_uring"]);
@@ -99,11 +99,12 @@ pub(crate) fn fio_copying(how: Copying, from: &Path, to: &Path, time: Duration) 
         let mut job = |options: &str, file: &Path| {
             fio.arg("--name=copy").args(options.split(' ')).arg("--filename").arg(file);
         };
-        match how {
-            Copying::InOrder => job("--rw=read --bs=1m --iodepth=4", from),
-            _ => job("--rw=randread --bs=4k --iodepth=256 --iodepth_batch=32", from),
-        }
-        job(&format!("--rw=write --bs=1m --iodepth=4 --sync=dsync --rate={most_written}"), to);
+        let reads = match how {
+            Copying::InOrder => "--rw=read --bs=1m --iodepth=4",
+            _ => "--rw=randread --bs=4k --iodepth=256 --iodepth_batch=32",
+        };
+        job(&format!("{reads} --rate={most}"), from);
+        job(&format!("--rw=write --bs=1m --iodepth=4 --sync=dsync --rate={most}"), to);
         if let Copying::ScatteredBeside(rate) = how {
             let options = format!("--rw=randwrite --bs=4k --iodepth=64 --rate_iops={rate}");
             [from, to].into_iter().for_each(|file| job(&options, file));
@@ -113,7 +114,7 @@ pub(crate) fn fio_copying(how: Copying, from: &Path, to: &Path, time: Duration) 
         Ok([rate(0, "read").context("fio's output")?, rate(1, "write").context("fio's output")?])
     };
     let [read, written] = rates(0)?;
-    let [read_then, written_then] = rates(read.midpoint(written).min(read + read / 2))?;
+    let [read_then, written_then] = rates(read.midpoint(written))?;
     Ok((read.min(written).max(read_then.min(written_then)) >> 10) as f64 / 1024.0)
 }
 
