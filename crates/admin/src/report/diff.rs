@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{Access, Answer, BlockSet, Command, Refusal, Rule, Side, Whose};
+use twinvol_mirror::{Access, Answer, Command, Overlap, Refusal, Rule, Side, Whose};
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
 use super::partitions::{self, Damage, Scheme, Table};
@@ -94,7 +94,7 @@ pub struct Tally {
 pub fn gather(node: &impl RunningNode, max_ranges: usize) -> Result<Diff> {
     let status = node.report()?.status;
     let (rule, sides) = sides(node)?;
-    let overlap = sides.get(1).map(|second| sides[0].changed.intersection(&second.changed));
+    let overlap = sides.get(1).map(|second| Overlap::new(&sides[0].changed, &second.changed));
 
     let mut tables = Vec::new();
     for side in &sides {
@@ -109,20 +109,20 @@ pub fn gather(node: &impl RunningNode, max_ranges: usize) -> Result<Diff> {
     if let [(_, Ok(None))] = tables[..] {
         tables.clear();
     }
-    let counter = Counter { sides: &sides, overlap: overlap.as_ref() };
+    let changed = sides.iter().map(|side| side.changed.clone().into()).collect();
+    let counter = Counter { sides: changed, overlap: overlap.as_ref() };
     let tables = tables.into_iter().map(|(nodes, table)| counter.divide(nodes, table)).collect();
 
     let volume_blocks = blocks_of(&(0..status.size_bytes)).end;
     let region_blocks = volume_blocks.div_ceil(MAX_REGIONS);
-    let changes =
-        |blocks: &BlockSet| Changes::new(blocks, volume_blocks, region_blocks, max_ranges);
+    let changes = |blocks: &Overlap| Changes::new(blocks, volume_blocks, region_blocks, max_ranges);
     let report = |side: &Side| SideReport {
         node: side.node.clone(),
         clients: side.clients,
         holds: side.holds,
         first_write_unix_seconds: side.first_write_unix_seconds,
         last_write_unix_seconds: side.last_write_unix_seconds,
-        changes: changes(&side.changed),
+        changes: changes(&side.changed.clone().into()),
     };
     Ok(Diff {
         rule,
@@ -176,20 +176,16 @@ pub fn blocks_of(bytes: &std::ops::Range<u64>) -> std::ops::Range<u32> {
 }
 
 impl Changes {
-    fn new(
-        blocks: &BlockSet,
-        volume_blocks: u32,
-        region_blocks: u32,
-        max_ranges: usize,
-    ) -> Changes {
-        let mut all = blocks.ranges().map(|range| Range {
-            offset: offset_of(range.start),
-            length: offset_of(range.end - range.start),
+    fn new(blocks: &Overlap, volume_blocks: u32, region_blocks: u32, max_ranges: usize) -> Changes {
+        let mut all = blocks.first_ranges(max_ranges.saturating_add(1)).into_iter().map(|range| {
+            Range { offset: offset_of(range.start), length: offset_of(range.end - range.start) }
         });
         let starts = (0..volume_blocks).step_by(region_blocks as usize);
+        let regions =
+            Vec::from_iter(starts.map(|start| blocks.count(start..start + region_blocks)));
         Changes {
-            changed_blocks: blocks.len(),
-            regions: starts.map(|start| blocks.count(start..start + region_blocks)).collect(),
+            changed_blocks: regions.iter().sum(),
+            regions,
             ranges: all.by_ref().take(max_ranges).collect(),
             ranges_truncated: all.next().is_some(),
         }
@@ -197,14 +193,14 @@ impl Changes {
 }
 
 struct Counter<'a> {
-    sides: &'a [Side],
-    overlap: Option<&'a BlockSet>,
+    sides: Vec<Overlap>,
+    overlap: Option<&'a Overlap>,
 }
 
 impl Counter<'_> {
-    fn tally(&self, count: impl Fn(&BlockSet) -> u64) -> Tally {
+    fn tally(&self, count: impl Fn(&Overlap) -> u64) -> Tally {
         Tally {
-            changed_blocks: self.sides.iter().map(|side| count(&side.changed)).collect(),
+            changed_blocks: self.sides.iter().map(&count).collect(),
             overlap_blocks: self.overlap.map_or(0, count),
         }
     }
@@ -222,7 +218,7 @@ impl Counter<'_> {
             run.end = if joins { run.end.max(next.end) } else { run.end };
             joins
         });
-        let inside = |set: &BlockSet| covered.iter().map(|run| set.count(run.clone())).sum::<u64>();
+        let inside = |set: &Overlap| covered.iter().map(|run| set.count(run.clone())).sum::<u64>();
 
         let partitions = partitions.into_iter().map(|partition| PartitionReport {
             number: partition.number,
@@ -232,7 +228,7 @@ impl Counter<'_> {
             name: partition.name,
         });
         let (partitions, outside) =
-            (partitions.collect(), self.tally(|set| set.len() - inside(set)));
+            (partitions.collect(), self.tally(|set| set.count_all() - inside(set)));
         TableReport { nodes, scheme, damage, partitions, outside }
     }
 }

@@ -2,7 +2,7 @@
 //! why it is a value of its own that can leave the node's thread.
 
 use serde::{Deserialize, Serialize};
-use twinvol_store::BlockSet;
+use twinvol_store::{BlockSet, Overlap};
 
 use super::ids::DivergenceId;
 use super::resolution::{Refusal, Resolution};
@@ -108,9 +108,9 @@ impl Comparison {
             .next();
         resolution.clients.check(holder, &loser.node, loser.clients)?;
         let leaving = if resolution.merge {
-            &loser.changed.intersection(&winner.changed)
+            Overlap::new(&loser.changed, &winner.changed).count_all()
         } else {
-            &loser.changed
+            loser.changed.len()
         };
         Ok(Preview {
             divergence: self.divergence,
@@ -119,7 +119,7 @@ impl Comparison {
             losers_clients: loser.clients,
             to_loser_blocks: self.missing_blocks[1 - won],
             to_winner_blocks: self.missing_blocks[won],
-            copy_blocks: leaving.len(),
+            copy_blocks: leaving,
             winner_is_old_disk: winner.is_old_disk,
             winner_is_promoted: winner.is_promoted,
         })

@@ -1,6 +1,7 @@
 //! Exact sets of blocks that are cheap to clone and to handle a slice at a time.
 
 mod chunk;
+mod overlap;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use self::chunk::Chunk;
+pub use self::overlap::Overlap;
 
 /// The unit in which large sets are shared, sent and saved: 4 GiB of volume, 128 KiB at worst.
 pub const CHUNK_BLOCKS: u32 = 1 << 20;
