@@ -53,6 +53,8 @@ pub(super) struct Stream {
     /// None is empty.
     claims: VecDeque<BlockSet>,
     has_started: bool,
+    /// Since the last batch.
+    has_loaded_ahead: bool,
 }
 
 impl Stream {
@@ -87,9 +89,12 @@ impl Stream {
         let Some(claim) = self.claims.front_mut() else { return picked };
         let runs = next_runs(claim, versions.contents(), version, most);
         let Some(views) = versions.map().load_all(runs.iter().cloned()) else {
-            load_ahead(claim, versions);
+            if !std::mem::replace(&mut self.has_loaded_ahead, true) {
+                load_ahead(claim, versions);
+            }
             return picked;
         };
+        self.has_loaded_ahead = false;
         views.iter().for_each(|view| picked.add(versions.contents(), version, view));
         let mut taken = runs[0].start..runs[runs.len() - 1].end;
         // A slice of the map may end only roughly where it was asked to.
