@@ -9,7 +9,7 @@ It took 27 commands to reach the losing side's rows in PostgreSQL, and nothing n
 nbdkit's `cow` filter, nbdfuse and a loop device do the work, as they did in the runbook. The kernel's NBD client with dm-snapshot needs two modules, and devices to tidy up. A writable branch in the store would take room from the sales.
 
 - The daemon speaks NBD over the control socket for it, since the clients' port may demand a certificate.
-- The FUSE mount is detached once the loop device has it open. So any unmount ends both programs, and no state is kept.
+- The FUSE mount is detached as soon as the command has it open. So any unmount or kill ends both programs, and no state is kept. Detached any later, it outlasted an interrupted `diff --files`.
 - It is mounted with `nosymfollow`. A tablespace or `pg_wal` that is a link would otherwise lead the copy's recovery into the live database.
 - The package only recommends these tools, so that `dpkg -i` still upgrades a depot that lacks them.
 

@@ -1,7 +1,7 @@
 //! A version as a file that takes writes, and forgets them: nbdkit's `cow` filter behind nbdfuse.
 //!
-//! The file's mount is detached as soon as a loop device has it open. So nothing is left to tidy up: both
-//! programs end, and the node lets the version go, when the last file system on it is unmounted.
+//! The file's mount is detached as soon as it is open. So nothing is left to tidy up: both
+//! programs end, and the node lets the version go, when this command has ended and nothing on it is mounted.
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::mount::UnmountFlags;
-use tempfile::TempDir;
 use twinvol_admin::control::client::Connection;
 use twinvol_admin::control::{Query, Subject};
 use twinvol_admin::report::partitions::{self, Partition};
@@ -25,7 +24,7 @@ use twinvol_store::{BLOCK_BYTES, offset_of};
 /// By this name a loop device is known to be one of ours.
 const FILE_NAME: &str = "twinvol-overlay";
 
-pub(crate) struct Overlay(TempDir);
+pub(crate) struct Overlay(File);
 
 /// Where a file system may be.
 #[derive(PartialEq, Eq)]
@@ -54,18 +53,18 @@ impl Overlay {
         // Unlike the original, a duplicate is inherited.
         let socket = rustix::io::dup(daemon.socket())?;
         let mut private = tempfile::Builder::new();
-        let overlay = Overlay(
-            private.prefix("twinvol-").permissions(fs::Permissions::from_mode(0o700)).tempdir()?,
-        );
+        let point =
+            private.prefix("twinvol-").permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
+        let path = point.path().join(FILE_NAME);
         let mut complaints = tempfile::tempfile()?;
         let mut fuse = Command::new("nbdfuse");
-        fuse.arg(overlay.file()).args(["--command", "nbdkit", "--single", "--filter=cow", "nbd"]);
+        fuse.arg(&path).args(["--command", "nbdkit", "--single", "--filter=cow", "nbd"]);
         fuse.arg(format!("socket-fd={}", socket.as_raw_fd()));
         // They outlive this command, and its terminal.
         fuse.stdin(Stdio::null()).stdout(Stdio::null()).stderr(complaints.try_clone()?);
         let fuse = fuse.current_dir("/").process_group(0).spawn();
         let mut fuse = fuse.context("cannot run nbdfuse; install libnbd-bin")?;
-        while !overlay.file().exists() {
+        while !path.exists() {
             if fuse.try_wait()?.is_some() {
                 let mut text = String::new();
                 complaints.rewind()?;
@@ -74,16 +73,20 @@ impl Overlay {
             }
             std::thread::sleep(Duration::from_millis(5));
         }
-        Ok(overlay)
+        let file = File::open(&path);
+        rustix::mount::unmount(point.path(), UnmountFlags::DETACH)?;
+        Ok(Overlay(file?))
     }
 
     fn file(&self) -> PathBuf {
-        self.0.path().join(FILE_NAME)
+        // In a namespace of its own, this process may have another number than /proc gives it.
+        let process = fs::canonicalize("/proc/self").unwrap_or_default();
+        process.join(format!("fd/{}", self.0.as_raw_fd()))
     }
 
     /// All, or only that partition.
     pub(crate) fn places(&self, wanted: Option<u32>) -> Result<Vec<Place>> {
-        let file = File::open(self.file())?;
+        let file = &self.0;
         let size_bytes = file.metadata()?.len();
         let table = partitions::read(size_bytes, &mut |block| {
             let mut data = vec![0; BLOCK_BYTES];
@@ -124,15 +127,12 @@ impl Overlay {
         );
         let (file, point) = (self.file(), std::path::absolute(point)?);
         let driver = if kind == "xfs" { "xfs" } else { "ext4" };
-        tool::run("mount", ["-t", driver, "-o", &options, text(&file)?, text(&point)?])
-            .with_context(|| format!("cannot mount the {kind} file system in {place}"))
-            .map(drop)
-    }
-}
-
-impl Drop for Overlay {
-    fn drop(&mut self) {
-        let _it_may_have_failed = rustix::mount::unmount(self.0.path(), UnmountFlags::DETACH);
+        tool::run(
+            "mount",
+            ["--no-canonicalize", "-t", driver, "-o", &options, text(&file)?, text(&point)?],
+        )
+        .with_context(|| format!("cannot mount the {kind} file system in {place}"))
+        .map(drop)
     }
 }
 
