@@ -19,6 +19,8 @@ use crate::setup::{Depot, Subject, bytes_of};
 
 /// Twenty minutes at a depot's peak.
 pub(crate) const FULL_SPLIT_BLOCKS: u64 = 18_000_000;
+/// What a busy node's log has grown by, to absorb its bursts.
+pub(crate) const SPARE_LOG_BLOCKS: u64 = 1 << 20;
 /// The tiny splits write from here on, clear of any partition table.
 const FIRST_TINY_BLOCK: u64 = 2000;
 
@@ -133,7 +135,11 @@ impl Stopped {
 
     fn forge(mut self, plan: impl FnOnce(&Stopped) -> Result<Forgery>) -> Result<()> {
         let forgery = plan(&self)?;
-        Ok(twinvol_store::forge(&mut self.files, &forgery, &Tuning::default())?)
+        let mut tuning = Tuning::default();
+        if forgery.is_log_warm {
+            tuning.paging.min_log_blocks = SPARE_LOG_BLOCKS;
+        }
+        Ok(twinvol_store::forge(&mut self.files, &forgery, &tuning)?)
     }
 }
 

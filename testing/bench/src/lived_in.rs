@@ -7,13 +7,28 @@
 use anyhow::Result;
 use twinvol_store::{BlockSet, Forgery};
 
-use crate::forged::{self, Past, Stopped};
+use crate::forged::{self, Past, SPARE_LOG_BLOCKS, Split, Stopped};
 use crate::load::{BLOCK_BYTES, DATABASE_BLOCKS, now, scatter};
 use crate::setup::{Depot, Subject, bytes_of};
 
 /// A lap of the sweep, by the volume's blocks: the log that it takes, and the writes in that.
 const BLOCKS_PER_LOG_BLOCK: u64 = 146;
 const BLOCKS_PER_WRITE: u64 = 205;
+
+/// A connected pair, unless `--fresh` asks for an empty one.
+pub(crate) fn level(subject: &Subject, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
+    if subject.volume.fresh {
+        return subject.depot(size_bytes, data_bytes);
+    }
+    let mut subject = subject.with_a_disk_each();
+    // The sweep gets no further than that.
+    let swept = 2.0 * (data_bytes * BLOCKS_PER_WRITE) as f64 / size_bytes as f64;
+    subject.volume.lap_share = subject.volume.lap_share.min(swept);
+    let depot = depot(&subject, size_bytes, data_bytes, &Past::of(Split::Level))?;
+    depot.pair.link().heal();
+    depot.reach("connected", None);
+    Ok(depot)
+}
 
 /// Like [`forged::depot`]. A node in memory has holes for all of it, which cost the same there.
 #[expect(clippy::cast_possible_truncation, reason = "a share of a count of blocks")]
@@ -23,7 +38,9 @@ pub(crate) fn depot(
     data_bytes: u64,
     past: &Past,
 ) -> Result<Depot> {
-    let fixed_bytes = forged::metadata_bytes(size_bytes) + bytes_of(DATABASE_BLOCKS) + data_bytes;
+    let fixed_bytes = forged::metadata_bytes(size_bytes)
+        + bytes_of(DATABASE_BLOCKS + SPARE_LOG_BLOCKS)
+        + data_bytes;
     let mut depot = subject.depot(size_bytes, fixed_bytes)?;
     let blocks = size_bytes / BLOCK_BYTES as u64;
     let (log_blocks, places) = (blocks / BLOCKS_PER_LOG_BLOCK, blocks / BLOCKS_PER_WRITE);

@@ -188,6 +188,7 @@ impl Cli {
                     Part::Cycle(cycle::Args { through, traffic, idle_blocks: 0, ..defaults()? }),
                     Part::Aged(defaults()?),
                     Part::LivedIn(defaults()?),
+                    Part::Large(defaults::<large::Args>()?.diverged_with_a_copy()),
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
                     Part::Resync(defaults()?),
                     Part::Meeting(defaults()?),
@@ -219,6 +220,9 @@ impl Cli {
         }
         if let (Part::Resync(_) | Part::Meeting(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_resync(&report, &self.subjects()?[0].name);
+        }
+        if let (Part::LivedIn(_) | Part::Aged(_), Ok(())) = (&self.part, &outcome) {
+            text += &targets::table_for_full_volumes(&report, &self.subjects()?[0].name);
         }
         if let (Part::WritePath(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_write_path(&report, &self.subjects()?[0].name);

@@ -7,8 +7,12 @@ use crate::forged::FULL_SPLIT_BLOCKS;
 use crate::parts::peak::Case;
 use crate::parts::stall::soak;
 use crate::parts::write_path::{self, cost, pgbench, turns};
-use crate::parts::{aged, cycle, full, meeting, peers, resync, stall, steady, switch};
-use crate::report::{CORES, CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
+use crate::parts::{
+    aged, cycle, full, large, lived_in, meeting, peers, resync, stall, steady, switch,
+};
+use crate::report::{
+    CORES, CPU, DISK_BYTES, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number,
+};
 
 #[derive(Clone, Copy)]
 enum Bound {
@@ -153,12 +157,9 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         fixed(cycle::IDLE_DISK, AtMost(32.0)),
         at_full_size(fixed(full::RSS, AtMost(512.0))),
         at_full_size(fixed(full::RESTART, AtMost(5.0))),
-        Target {
-            short_of: Some("see the part `large`".to_owned()),
-            ..Target::new("4 TiB mapped: 9 GiB, serving in 30 s", None, None)
-        },
     ]);
     targets.extend(resyncs(report, subject));
+    targets.extend(full_volumes(report, subject));
     targets.extend(switches(report, subject));
     targets.extend(stalls(report, subject));
     render(subject, &targets)
@@ -235,6 +236,37 @@ pub(crate) fn table_for_write_path(report: &Report, subject: &str) -> String {
         Target::new(measure.name(), report.find(subject, None, measure), Some(AtMost(most)))
     });
     render(subject, &Vec::from_iter(cells.chain(keys).filter(|it| it.found.is_some())))
+}
+
+/// Of the cases that were run.
+pub(crate) fn table_for_full_volumes(report: &Report, subject: &str) -> String {
+    let mut targets = full_volumes(report, subject);
+    targets.retain(|target| target.found.is_some());
+    render(subject, &targets)
+}
+
+fn full_volumes(report: &Report, subject: &str) -> Vec<Target> {
+    let [even, database] =
+        [lived_in::Case::Even, lived_in::Case::Database].map(|it| it.row("lived-in"));
+    let ratios = [&even, &database].into_iter().flat_map(|row| {
+        [lived_in::P99_RATIO, lived_in::P999_RATIO].map(|it| (Some(&row[..]), it, AtMost(1.5)))
+    });
+    let others = [
+        (Some(&even[..]), DISK_BYTES, AtMost(2.7 * 4096.0)),
+        (Some(large::CRASHED), large::RECOVERY, AtMost(2.0)),
+        (Some(large::MET[0]), large::PEAK_RSS, AtMost(400.0)),
+        (Some(large::MET[1]), large::PEAK_RSS, AtMost(400.0)),
+        (None, lived_in::COLD_RATIO, AtMost(2.0)),
+        (None, lived_in::IDLE_BYTES, AtMost(0.0)),
+        (None, aged::AGED_READS, AtLeast(0.9)),
+        (None, aged::RELEASED_READS, AtLeast(0.9)),
+        (None, aged::TRIM_SECONDS, AtMost(60.0)),
+    ];
+    let target = |(row, measure, bound): (Option<&str>, Measure, _)| {
+        let name = Vec::from_iter(row.into_iter().chain([measure.name()])).join(": ");
+        Target::new(name, report.find(subject, row, measure), Some(bound))
+    };
+    ratios.chain(others).map(target).collect()
 }
 
 fn switches(report: &Report, subject: &str) -> Vec<Target> {

@@ -11,13 +11,13 @@ use twinvol_rig::{Node, Pair, Side};
 
 use super::{Through, Traffic, seconds};
 use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter};
-use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
     DEPOT_RATE, Depot, FOREWARNING, Meter, Subject, VOLUME_BLOCKS, VOLUME_BYTES, bytes_of, copy_on,
     disk_usage, mib,
 };
+use crate::{lived_in, plot};
 
 pub(crate) const CONNECTED: &str = "connected";
 const CUT: &str = "cut";
@@ -166,12 +166,15 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let variant = args.variant();
     let sheet = &mut report.sheet(&subject.name, &args.table());
     let lasts = args.split + args.phase * 11 + Duration::from_secs(10);
-    let depot = subject.depot(VOLUME_BYTES, bytes_of(lasts.as_secs() * u64::from(args.rate)))?;
+    let new = subject.depot(VOLUME_BYTES, 0)?;
+    sheet.key(IDLE_RSS, mib(new.pair.a.usage().rss_bytes));
+    sheet.key(IDLE_DISK, mib(disk_usage(&new.pair.a.settings.dir)?));
+    drop(new);
+    let data_bytes = bytes_of(lasts.as_secs() * u64::from(args.rate));
+    let depot = lived_in::level(subject, VOLUME_BYTES, data_bytes)?;
     let (writer, peer) = (depot.pair.node(side), depot.pair.node(side.other()));
-    sheet.key(IDLE_RSS, mib(writer.usage().rss_bytes));
-    sheet.key(IDLE_DISK, mib(disk_usage(&writer.settings.dir)?));
 
-    let spec = args.traffic.per_second(args.rate)?.remembered();
+    let spec = depot.fit(args.traffic.per_second(args.rate)?).remembered();
     let mut phases =
         Phases { pair: &depot.pair, writer: side, starts: Vec::new(), meetings: Vec::new() };
     phases.begin(CONNECTED);

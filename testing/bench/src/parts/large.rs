@@ -11,9 +11,14 @@ use super::{phase, seconds};
 use crate::forged::{self, Past, Split};
 use crate::lived_in;
 use crate::load::{Endpoint, Spec, check, now};
-use crate::report::Measure::Lower;
+use crate::report::Measure::{self, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, mib};
+
+pub(crate) const RECOVERY: Measure = Lower("to status, s");
+pub(crate) const PEAK_RSS: Measure = Lower("peak RSS, MiB");
+pub(crate) const CRASHED: &str = "after a crash";
+pub(crate) const MET: [&str; 2] = ["afterwards", "afterwards, on b"];
 
 /// How long the load runs before the meeting.
 const LEAD_IN: Duration = Duration::from_secs(5);
@@ -45,6 +50,12 @@ pub(crate) struct Args {
     cases: Vec<Case>,
 }
 
+impl Args {
+    pub(crate) fn diverged_with_a_copy(self) -> Args {
+        Args { past: Past { copies: 1, ..Past::of(Split::Fetched) }, ..self }
+    }
+}
+
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let size_bytes = args.gib << 30;
     let data_bytes = 3 * bytes_of(args.seconds.as_secs() * u64::from(DEPOT_RATE));
@@ -73,14 +84,14 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
 }
 
 fn crash(args: &Args, node: &Node, sheet: &mut Sheet) -> Result<()> {
-    let (endpoint, row) = (Endpoint::volume_of(node), "after a crash");
+    let (endpoint, row) = (Endpoint::volume_of(node), CRASHED);
     let record = Spec::per_second(DEPOT_RATE).remembered().run_for(&endpoint, args.seconds)?;
     memory("alone", node, sheet);
     node.kill();
     let ended_at = now();
     node.spawn();
     node.wait_until("recovery", 10 * PATIENCE, |_| true);
-    sheet.put(row, Lower("to status, s"), (now() - ended_at).as_secs_f64());
+    sheet.put(row, RECOVERY, (now() - ended_at).as_secs_f64());
     endpoint.connect()?.read(0, 4096)?;
     sheet.put(row, Lower("to first read, s"), (now() - ended_at).as_secs_f64());
     memory(row, node, sheet);
@@ -106,8 +117,8 @@ fn meeting(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     phase("apart", loaded_at..healed_at, &record, sheet);
     phase("meeting", healed_at..met_at, &record, sheet);
     phase("afterwards", met_at..now(), &record, sheet);
-    memory("afterwards", source, sheet);
-    memory("afterwards, on b", target, sheet);
+    memory(MET[0], source, sheet);
+    memory(MET[1], target, sheet);
     sheet.key(Lower("blocks still missing at the end"), target.count("missing_blocks") as f64);
     Ok(())
 }
@@ -197,5 +208,5 @@ fn flaps(size_bytes: u64, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
 fn memory(row: &str, node: &Node, sheet: &mut Sheet) {
     let usage = node.usage();
     sheet.put(row, Lower("RSS, MiB"), mib(usage.rss_bytes));
-    sheet.put(row, Lower("peak RSS, MiB"), mib(usage.peak_rss_bytes));
+    sheet.put(row, PEAK_RSS, mib(usage.peak_rss_bytes));
 }

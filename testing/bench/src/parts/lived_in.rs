@@ -1,5 +1,5 @@
 //! A [lived-in](crate::lived_in) volume against a fresh one: latency, saturation and bytes written. Then
-//! what only a full one has: cold reads, and the room that it takes.
+//! what only a full one has: cold reads, and what it does when idle.
 
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::thread::sleep;
@@ -11,7 +11,6 @@ use twinvol_rig::Side;
 
 use super::{Traffic, seconds};
 use crate::device::Sent;
-use crate::forged::{Past, Split};
 use crate::load::{BLOCK_BYTES, DATABASE_BLOCKS, Endpoint, Spec, check, now, scatter};
 use crate::report::Measure::{self, Lower};
 use crate::report::{P99, P999, RATE, Report, Sheet};
@@ -50,7 +49,7 @@ impl Case {
 
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Loads {
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "even,database,saturated")]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "database,even,saturated")]
     pub loads: Vec<Case>,
     /// Seconds of each load before it is measured, in which the sweep picks up its pace
     #[arg(long, default_value = "24", value_parser = seconds)]
@@ -73,10 +72,12 @@ impl Loads {
             let (row, spec) = (case.row(volume), depot.fit(case.spec()?).remembered());
             let splits = pair.a.count("separations_total");
             let load = spec.start(&Endpoint::volume_of(&pair.a))?;
-            sleep(self.lead_in);
+            // At four times the rate, the sweep would leave the real data behind.
+            let haste = if *case == Case::Saturated { 4 } else { 1 };
+            sleep(self.lead_in / haste);
             let sent = || Sent::to_disk_of(&pair.a.settings.dir.join("data")).ok();
             let before = (Meter::read(pair, Side::A), sent());
-            sleep(self.seconds);
+            sleep(self.seconds / haste);
             let after = (Meter::read(pair, Side::A), sent());
             let (record, window) = (load.finish()?, before.0.at..after.0.at);
             let answered = record.answered_in(window.clone()) as f64;
@@ -128,9 +129,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     if subject.volume.fresh {
         return Ok(());
     }
-    let depot = lived_in::depot(subject, size_bytes, data_bytes, &Past::of(Split::Level))?;
-    depot.pair.link().heal();
-    depot.reach("connected", None);
+    let depot = lived_in::level(subject, size_bytes, data_bytes)?;
     let sheet = &mut report.sheet(&subject.name, table);
     idle(&depot, sheet);
     cold_reads(&depot, sheet)?;
