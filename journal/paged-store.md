@@ -73,4 +73,4 @@ The simulator, with the product switched over, found one more: the store failed 
 ## What is left
 
 The product runs on it, and [converts](conversion.md) older stores.
-A converted volume stays in the order in which format 6 left it, since only the record for putting it in order exists.
+[lived-in](lived-in.md) has its figures with real daemons, the sweep's pace, and how a converted volume is put in order.

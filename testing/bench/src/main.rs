@@ -197,7 +197,9 @@ impl Cli {
                     Part::Stall(defaults::<stall::Args>()?.brief()),
                     Part::Soak(stall::soak::Args { seconds: minutes / 3, ..defaults()? }),
                 ];
-                rest.iter().try_for_each(|part| self.run(part, report))
+                let forges = |it: &Part| matches!(it, Part::Large(_) | Part::Switch(_));
+                let mut rest = rest.iter().filter(|it| !(self.volume.fresh && forges(it)));
+                rest.try_for_each(|part| self.run(part, report))
             }
         }
     }
