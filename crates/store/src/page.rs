@@ -6,12 +6,15 @@
 //! | 64 to 127 | 9 bytes each | The same for blocks that are anywhere: 2 bits of kind, 38 of slot, the checksum |
 //! | `OTHER` | A version, 9 bytes | That version has other data in the last block |
 //! | `OTHER_ZERO` | A version | It has zeros there |
+//! | `SPAN`, `SPAN_ZERO` | As those, with two versions | The same for all from the first to the second, but the volume |
 //! | `VACANT` | 9 bytes | The last block's home, which is kept for data that is away |
 //! | `SKIP` | 4 bytes | The next block's number |
 //! | `SHIFT` | 8 bytes | The shift from now on |
 //!
-//! A block's items are its *row*. One with hundreds of versions goes on in the next page.
+//! A block's items are its *row*. It has about one for each change, however many snapshots share that.
+//! One with hundreds of versions goes on in the next page.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -29,18 +32,36 @@ const OTHER_ZERO: u8 = 129;
 const VACANT: u8 = 130;
 const SKIP: u8 = 131;
 const SHIFT: u8 = 132;
+const SPAN: u8 = 133;
+const SPAN_ZERO: u8 = 134;
 
 const DATA_BYTES: usize = 9;
 const SLOT_BITS: u32 = 38;
 /// With the codes that it may need before it.
 const MOST_ITEM_BYTES: usize = 25;
+/// Two versions below this take no more bytes than any one.
+const SPANNED_VERSIONS: VersionId = VersionId(1 << 35);
 const BODY_BYTES: usize = BLOCK_BYTES - FRAME_HEAD_BYTES;
+
+/// One version, or all from `first` to `last` but the one that was the volume when the page was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub(crate) first: VersionId,
+    pub(crate) last: VersionId,
+}
+
+impl Span {
+    #[inline]
+    pub(crate) fn has(self, version: VersionId, volume: VersionId) -> bool {
+        version == self.first || (self.first < version && version <= self.last && version != volume)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Holder {
     /// Every version that has no item of its own. It comes first in its row.
     Most,
-    Only(VersionId),
+    Only(Span),
     Nobody,
 }
 
@@ -148,13 +169,19 @@ fn decode_with<'a>(
         match code {
             SKIP => next = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?),
             SHIFT => shift = u64::from_le_bytes(rest.split_off(..8)?.try_into().ok()?),
-            OTHER | OTHER_ZERO | VACANT => {
+            OTHER | OTHER_ZERO | SPAN | SPAN_ZERO | VACANT => {
                 let (block, mut holder, mut data) = (next.checked_sub(1)?, Holder::Nobody, None);
                 if code != VACANT {
-                    let (version, after) = postcard::take_from_bytes(rest).ok()?;
-                    (holder, rest) = (Holder::Only(version), after);
+                    let (first, after) = postcard::take_from_bytes(rest).ok()?;
+                    let (last, after) = if code < SPAN {
+                        (first, after)
+                    } else {
+                        postcard::take_from_bytes(after).ok()?
+                    };
+                    (holder, rest) = (Holder::Only(Span { first, last }), after);
+                    (first <= last).then_some(())?;
                 }
-                if code != OTHER_ZERO {
+                if code != OTHER_ZERO && code != SPAN_ZERO {
                     data = data_in(rest.split_off(..DATA_BYTES)?);
                 }
                 out.extend(wanted.contains(&block).then_some(Item { block, holder, data }));
@@ -193,8 +220,8 @@ fn decode_with<'a>(
 pub(crate) struct Page {
     pub(crate) key: Key,
     pub(crate) body: Vec<u8>,
-    /// How many items each version has of its own.
-    pub(crate) own_items: BTreeMap<VersionId, u32>,
+    /// How many items' spans begin at each version, and how many end there.
+    pub(crate) own_items: BTreeMap<VersionId, [u32; 2]>,
     pub(crate) has_vacancies: bool,
     /// How many blocks have a home that does not follow that of the block before.
     pub(crate) breaks: u32,
@@ -291,14 +318,19 @@ impl Packer {
             self.go_to(item.block, item.block + 1);
         }
         self.page.key.has_others = true;
-        let Holder::Only(version) = item.holder else {
+        let Holder::Only(Span { first, last }) = item.holder else {
             self.page.has_vacancies = true;
             self.code(VACANT, &[]);
             return self.data(item.data);
         };
-        *self.page.own_items.entry(version).or_default() += 1;
-        self.code(if item.data.is_some() { OTHER } else { OTHER_ZERO }, &[]);
-        format::encode(&version, &mut self.page.body);
+        self.page.own_items.entry(first).or_default()[0] += 1;
+        self.page.own_items.entry(last).or_default()[1] += 1;
+        let codes = if first == last { [OTHER_ZERO, OTHER] } else { [SPAN_ZERO, SPAN] };
+        self.code(codes[usize::from(item.data.is_some())], &[]);
+        format::encode(&first, &mut self.page.body);
+        if first != last {
+            format::encode(&last, &mut self.page.body);
+        }
         if item.data.is_some() {
             self.data(item.data);
         }
@@ -364,7 +396,8 @@ pub(crate) fn whole_rows(pages: &[Page], wanted: usize, most: usize) -> Result<u
         .ok_or_else(|| DiskError::Io("a block has more versions than the map can hold".into()))
 }
 
-/// The row in which these versions have this data. The first `whole` are no excerpts.
+/// The row in which these versions have this data: the volume, the others in order, and from `whole`
+/// on the excerpts.
 pub(crate) fn make_row(
     block: u32,
     views: &[(VersionId, Option<Data>)],
@@ -372,8 +405,10 @@ pub(crate) fn make_row(
     row: &mut Vec<Item>,
 ) {
     // A majority's data if there is one. In a tie, what is at home is the cheapest to name first.
+    // Among many it is the volume's, so that a further snapshot changes no row.
+    const FEW: usize = 4;
     let (mut most, mut lead) = (None, 0u32);
-    for &(_, data) in &views[..whole] {
+    for &(_, data) in &views[..if whole > FEW { 1 } else { whole }] {
         if lead == 0 || (lead == 1 && data != most && is_at_home(data)) {
             (most, lead) = (data, 1 - lead);
         } else {
@@ -383,8 +418,15 @@ pub(crate) fn make_row(
     row.clear();
     if views.iter().any(|it| it.1.is_some()) {
         row.push(Item { block, holder: Holder::Most, data: most });
-        let others = views.iter().filter(|it| it.1 != most);
-        row.extend(others.map(|&(of, data)| Item { block, holder: Holder::Only(of), data }));
+        let mut others = Cow::from(&views[1..]);
+        if views.len() > whole {
+            others.to_mut().sort_unstable_by_key(|it| it.0);
+        }
+        let runs = others.chunk_by(|a, b| a.1 == b.1 && b.0 < SPANNED_VERSIONS);
+        row.extend([&views[..1]].into_iter().chain(runs).filter(|it| it[0].1 != most).map(|run| {
+            let span = Span { first: run[0].0, last: run[run.len() - 1].0 };
+            Item { block, holder: Holder::Only(span), data: run[0].1 }
+        }));
     }
 }
 

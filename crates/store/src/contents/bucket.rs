@@ -73,6 +73,11 @@ impl Step {
         &self.runs[self.run_indexes(blocks)]
     }
 
+    pub(crate) fn concerns(&self, block: u32) -> bool {
+        self.puts.binary_search_by_key(&block, |it| it.block).is_ok()
+            || !self.runs_in(&(block..block + 1)).is_empty()
+    }
+
     /// Returns the one that it displaces.
     pub(super) fn put(&mut self, put: Put) -> Option<Put> {
         // The list is seldom in the cache, and its end has to be moved anyway. So this beats bisecting.
@@ -214,8 +219,13 @@ pub(crate) struct Moment<'a> {
 
 impl Moment<'_> {
     #[inline]
-    pub(crate) fn ask(&self, steps: &[Step], mut version: VersionId, block: u32) -> Answer {
-        for step in steps.iter().rev() {
+    pub(crate) fn ask<'a>(
+        &self,
+        steps: impl IntoIterator<Item = &'a Step, IntoIter: DoubleEndedIterator>,
+        mut version: VersionId,
+        block: u32,
+    ) -> Answer {
+        for step in steps.into_iter().rev() {
             if self.versions.then(version, step.newest) != step.version {
                 continue;
             }

@@ -22,12 +22,13 @@ use crate::{VersionId, format};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Age {
     pub(crate) newest: VersionId,
+    pub(crate) volume: VersionId,
     pub(crate) drops: u64,
 }
 
 impl Age {
     pub(crate) fn of(versions: &Versions) -> Age {
-        Age { newest: versions.newest, drops: versions.drops }
+        Age { newest: versions.newest, volume: versions.volume, drops: versions.drops }
     }
 }
 
@@ -42,7 +43,7 @@ pub(crate) struct Segment {
     pub(crate) keys: Vec<Key>,
     pub(crate) age: Age,
     /// See [`Page::own_items`].
-    pub(crate) own_items: Vec<(VersionId, u32)>,
+    pub(crate) own_items: Vec<(VersionId, [u32; 2])>,
     pub(crate) has_vacancies: bool,
     /// See [`Page::breaks`].
     pub(crate) breaks: u32,
@@ -66,8 +67,9 @@ impl Segment {
         seed: u64,
     ) -> (Segment, Vec<Bytes>) {
         let mut own_items = BTreeMap::new();
-        for (&version, count) in pages.iter().flat_map(|it| &it.own_items) {
-            *own_items.entry(version).or_default() += count;
+        for (&version, [begin, end]) in pages.iter().flat_map(|it| &it.own_items) {
+            let sums = own_items.entry(version).or_insert([0; 2]);
+            *sums = [sums[0] + begin, sums[1] + end];
         }
         let segment = Segment {
             blocks,
@@ -145,8 +147,21 @@ impl Segment {
             return 0;
         }
         let [a, b] = pair.map(|it| versions.then(it, self.age.newest));
-        let own = self.own_items.iter().filter(|(of, _)| a != b && [a, b].contains(of));
-        own.map(|&(_, count)| u64::from(count)).sum()
+        let (volume, low, high) = (self.age.volume, a.min(b), a.max(b));
+        let sum = |end: usize, is_meant: &dyn Fn(VersionId) -> bool| -> u64 {
+            self.own_items.iter().filter(|it| is_meant(it.0)).map(|it| u64::from(it.1[end])).sum()
+        };
+        if a == b {
+            0
+        } else if a == volume || b == volume {
+            let other = if a == volume { b } else { a };
+            let begun = sum(0, &|it| it <= other || it == volume);
+            begun.saturating_sub(sum(1, &|it| it < other && it != volume))
+        } else {
+            // A span that has only one of them begins or ends between the two.
+            sum(0, &|it| low < it && it <= high && it != volume)
+                + sum(1, &|it| low <= it && it < high && it != volume)
+        }
     }
 
     pub(crate) fn is_sound(&self, geometry: Geometry, volume_blocks: u32) -> bool {

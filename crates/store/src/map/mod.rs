@@ -69,7 +69,7 @@ impl<'a> Map<'a> {
                 body = body.or_else(|| cache.ask(segment, index, guess));
                 bodies.push((parts.len(), body));
             }
-            parts.push(Rows { blocks: part, newest: segment.age.newest, items: Vec::new() });
+            parts.push(Rows { blocks: part, age: segment.age, items: Vec::new() });
         }
         bodies.iter().try_for_each(|(_, body)| body.map(drop))?;
         for (index, body) in bodies {

@@ -164,7 +164,7 @@ impl Contents {
                     Err(_) => page::forgotten(key, &blocks, &mut items),
                 }
             }
-            Rows { blocks, newest: segment.age.newest, items }
+            Rows { blocks, age: segment.age, items }
         });
         View { contents: self, parts: parts.collect(), blocks, written: u64::MAX }
     }

@@ -7,11 +7,12 @@
 use std::ops::Range;
 
 use crate::contents::bucket::Moment;
+use crate::contents::directory::Age;
 use crate::contents::rows::Row;
 use crate::contents::versions::Versions;
 use crate::contents::zones::Zones;
 use crate::entry::{Address, Data, Location, Slot};
-use crate::page::{self, Holder, Item, Packer, is_at_home};
+use crate::page::{self, Holder, Item, Packer, Span, is_at_home};
 use crate::space::Space;
 use crate::tuning::Paging;
 use crate::{BlockSet, VersionId};
@@ -54,6 +55,8 @@ pub(super) struct Merger {
     pub(super) at_hand: Vec<Slot>,
     pub(super) lacks_slots: bool,
     homecomings_left: usize,
+    /// The volume is the one that the segment knows, and all younger versions are its branches.
+    keeps_items: bool,
     moves_before_row: usize,
     /// The excerpts that see any of the visit's blocks, and those blocks.
     excerpts: (Vec<VersionId>, BlockSet),
@@ -89,13 +92,28 @@ impl Merger {
 
     #[inline]
     pub(super) fn merge(&mut self, row: Row, moment: &Moment, zones: &Zones, space: &mut Space) {
-        if let ([], [only]) = (row.steps, row.items)
-            && !self.is_out_of_place(row.block, only.data, space)
+        if let ([], [most, others @ ..]) = (row.steps, row.items)
+            && !self.is_out_of_place(row.block, most.data, space)
+            && others.iter().all(|it| self.stands(it, moment.versions))
         {
             self.packer.push(row.items);
         } else if self.rework(row, moment, zones, space).is_none() {
             self.lacks_slots = true;
         }
+    }
+
+    /// Before the rows of a segment.
+    pub(super) fn begin(&mut self, age: Age, versions: &Versions) {
+        let is_volumes = |it| it <= age.newest || versions.then(it, age.newest) == age.volume;
+        self.keeps_items = versions.volume == age.volume && versions.all().all(is_volumes);
+    }
+
+    /// Whether an item of an untouched row is still right, and so is the row's first.
+    fn stands(&self, item: &Item, versions: &Versions) -> bool {
+        let Holder::Only(Span { first, last }) = item.holder else { return false };
+        self.keeps_items
+            && self.errand.is_none()
+            && versions.others.range(first..=last).next().is_some()
     }
 
     fn rework(
@@ -111,7 +129,7 @@ impl Merger {
             versions.whole().chain(excerpts.iter().copied().filter(|&it| versions.sees(it, block)));
         self.moves_before_row = self.moves.len();
         self.views.clear();
-        self.views.extend(seeing.map(|version| (version, row.data(version, moment))));
+        row.data_of_each(seeing, moment, &mut self.views);
         self.dead.clear();
         for data in row.items.iter().filter_map(|it| it.data) {
             if self.views.iter().all(|it| it.1 != Some(data)) && !self.dead.contains(&data) {

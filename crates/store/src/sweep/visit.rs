@@ -135,13 +135,14 @@ impl Visit {
             for body in &bodies[segment.pages_of(&blocks)] {
                 page::decode_around(body, (&blocks, touched), &mut items, &mut runs);
             }
-            let rows = Rows { blocks, newest: segment.age.newest, items };
+            let rows = Rows { blocks, age: segment.age, items };
             let mut runs = runs.into_iter().peekable();
             let moment =
                 Moment { versions: &self.cut.versions, cut: self.cut.at, latest: recent.latest };
-            let mut count = ROWS_FOR_A_SLICE;
+            let (mut count, others) = (ROWS_FOR_A_SLICE, moment.versions.others.len());
+            self.merger.begin(segment.age, moment.versions);
             rows.walk(recent, |row| {
-                count += 1;
+                count += row.items.len().max(1) + others * row.steps.len() / 2;
                 while let Some(run) = runs.next_if(|it| it.first <= row.block) {
                     self.merger.packer.push_run(run);
                 }

@@ -51,6 +51,30 @@ fn a_volume_stays_in_order_when_overwritten_and_returns_to_it_after_a_snapshot()
 }
 
 #[test]
+fn a_change_takes_one_item_however_many_snapshots_share_it_and_counts_only_between_its_own_two() {
+    let mut rig = filled(Tuning::default());
+    let volume = rig.store.contents().volume();
+    let mut snapshots = Vec::from_iter((0..32).map(|night| {
+        let snapshot = rig.store.branch(volume);
+        rig.write((5 * night..5 * night + 5).map(|block| (block, 2)));
+        rig.sweep_all();
+        snapshot
+    }));
+    rig.store.log(Record::Drop(snapshots.remove(20)));
+    rig.store.log(Record::Drop(snapshots.remove(0)));
+    rig.pass(Duration::from_secs(60));
+    let contents = rig.store.contents();
+    let apart = |pair| contents.directory.segment_of(0).most_apart(pair, &contents.versions);
+    assert_eq!((contents.directory.pages, contents.used_slots()), (1, u64::from(BLOCKS) + 31 * 5));
+    let pairs = [[3, 4], [18, 19], [0, 29]].map(|pair| pair.map(|it| snapshots[it]));
+    let pairs = [&pairs[..], &[[snapshots[28], volume], [volume, snapshots[0]]]].concat();
+    assert_eq!(Vec::from_iter(pairs.iter().copied().map(apart)), [5, 10, 150, 10, 155]);
+    for (pair, count) in pairs.into_iter().zip([5, 10, 150, 10, 155]) {
+        assert_eq!(rig.look_up(|map| map.differences(pair, 0..BLOCKS)).len(), count);
+    }
+}
+
+#[test]
 fn a_scattered_volume_is_put_in_order_through_writes_and_power_losses() {
     let mut tuning = Tuning::tiny();
     (tuning.paging.breaks_borne, tuning.paging.file_slots) = (0, 1 << 20);
