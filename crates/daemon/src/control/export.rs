@@ -2,7 +2,7 @@
 //! changes since a snapshot.
 
 use std::collections::VecDeque;
-use std::io::{BufWriter, Write};
+use std::io::{BufWriter, IoSlice, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use socket2::Socket;
@@ -15,7 +15,7 @@ use crate::{Handle, Pending};
 
 /// How much of the map is asked for at a time.
 const SURVEY_BYTES: u64 = 1 << 30;
-const READ_BYTES: usize = 128 << 10;
+const READ_BYTES: usize = 256 << 10;
 /// Enough to keep a disk busy, and few enough to leave clients their share of it.
 const READS_IN_FLIGHT: usize = 16;
 
@@ -35,6 +35,7 @@ pub(super) fn send(
     let first_edition = edition()?;
     // A pipe may take hours over one hole. An instant that is forgotten gives way to a full disk.
     socket.set_write_timeout(None)?;
+    socket.set_send_buffer_size(4 * READ_BYTES)?;
     let (export, flaw) = match copy {
         Some(id) => (Export::Copy(id), None),
         None => match handle.command(Command::Freeze)? {
@@ -42,7 +43,7 @@ pub(super) fn send(
             other => unreachable!("{other:?} is no frozen image"),
         },
     };
-    let output = BufWriter::with_capacity(READ_BYTES, socket);
+    let output = BufWriter::with_capacity(READ_BYTES / 4, socket);
     let transfer =
         Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() };
     let mut sent = transfer.run(flaw);
@@ -150,7 +151,12 @@ impl Transfer<'_> {
             match reply.wait()? {
                 Ok(Reply::Data(parts)) => {
                     write_line(&mut self.output, &Response::Data(range))?;
-                    parts.iter().try_for_each(|part| self.output.write_all(part))?;
+                    let mut slices = Vec::from_iter(parts.iter().map(|it| IoSlice::new(it)));
+                    let mut left = &mut slices[..];
+                    while !left.is_empty() {
+                        let sent = self.output.write_vectored(left)?;
+                        IoSlice::advance_slices(&mut left, sent);
+                    }
                 }
                 Ok(other) => unreachable!("{other:?} is no data"),
                 // One bad block must not take its neighbours with it.

@@ -17,11 +17,10 @@ use twinvol_store::BLOCK_BYTES;
 
 use super::draft::Draft;
 use super::overlay::Overlay;
+use super::run::Run;
 use super::stream::Stream;
 use crate::args;
 
-/// Neighbouring blocks are gathered into writes of this size.
-const RUN_BYTES: usize = 1 << 20;
 const BLANK: &str = "this image would be blank, and the earlier one is not";
 
 enum Destination {
@@ -32,28 +31,28 @@ enum Destination {
 /// The bytes of the file, whatever its format.
 struct Output {
     destination: Destination,
-    run_offset: u64,
     /// Only [`Image::finish`] writes the last one, so a stream that fails is always too short.
-    run: Vec<u8>,
+    run: Run,
 }
 
 impl Output {
-    fn put(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= RUN_BYTES {
-            self.write_run()?;
-            self.run_offset = offset;
+    fn put(&mut self, mut offset: u64, mut data: &[u8]) -> io::Result<()> {
+        while !data.is_empty() {
+            let taken = self.run.take(offset, data);
+            if taken == 0 {
+                self.write_run()?;
+                self.run.restart(offset);
+            }
+            (offset, data) = (offset + taken as u64, &data[taken..]);
         }
-        self.run.extend_from_slice(data);
         Ok(())
     }
 
     fn write_run(&mut self) -> io::Result<()> {
-        let written = match &mut self.destination {
-            Destination::File(draft) => draft.write_at(self.run_offset, &self.run),
-            Destination::Stream(stream) => stream.write_at(self.run_offset, &self.run),
-        };
-        self.run.clear();
-        written
+        match &mut self.destination {
+            Destination::File(draft) => draft.write(&mut self.run),
+            Destination::Stream(stream) => stream.write_at(self.run.offset, self.run.bytes()),
+        }
     }
 
     fn finish(&mut self, length: u64) -> io::Result<()> {
@@ -90,7 +89,7 @@ impl<'a> Image<'a> {
         };
         let (possible_losses, overlay, size_bytes, data_bytes, unreadable_blocks) =
             Default::default();
-        let output = Output { destination, run_offset: 0, run: Vec::new() };
+        let output = Output { destination, run: Run::new() };
         Ok(Image {
             args,
             possible_losses,

@@ -5,6 +5,7 @@ mod draft;
 mod image;
 mod overlay;
 mod qcow2;
+mod run;
 mod stream;
 
 use std::io;

@@ -13,7 +13,7 @@ use crate::load::{Endpoint, Pattern, Spec, check, now};
 use crate::report::Measure::{Higher, Lower};
 use crate::report::{RATE, Report, Sheet};
 use crate::setup::{DEPOT_RATE, Depot, Meter, Subject, VOLUME_BYTES, bytes_of, mib, scratch};
-use crate::yardsticks::fio_copy;
+use crate::yardsticks::{fio_copy, prewrite};
 
 const SNAPSHOTS: u64 = 32;
 const CHECKED_BLOCKS: usize = 5000;
@@ -152,6 +152,7 @@ fn cost(
 fn export(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
     let (depot, dir) = (filled(args, subject)?, scratch(&subject.dirs[0], args.mib << 21)?);
     let [image, copy] = ["image", "copy"].map(|it| dir.path().join(it));
+    prewrite(&copy, args.mib << 20);
     depot.rest(Duration::from_secs(3));
     let rate = |file: &str| args.mib as f64 / seconds_to_export(&depot.pair.a, &[file]);
     sheet.key(Higher("export to /dev/null, MiB/s"), rate("/dev/null"));
