@@ -3,6 +3,7 @@
 use serde_json::Value;
 use twinvol_rig::{Builder, Node, Output, Pair, Side};
 
+use crate::failed_disk::with_data_in;
 use crate::support::*;
 
 fn small() -> Builder {
@@ -165,6 +166,28 @@ fn a_cut_off_standbys_snapshot_is_no_backup_and_a_name_that_both_sides_used_mean
         assert_holds(node, "tue~b", &old);
         let refusal = shell(&pair, node, "tv export --since tue wed.qcow2").refused();
         assert_mentions(&refusal, "two snapshots were called tue");
+    }
+}
+
+#[test]
+fn a_full_disk_gives_up_its_oldest_snapshots_on_the_record_and_fails_no_write() {
+    let disk = Mount::small(128 * MIB);
+    let pair = with_data_in(small().cuttable(), Side::A, &disk.join("data"));
+    pair.separate();
+    let (mut record, mut nights) = (Record::written(&pair.a, 0..4000), Vec::new());
+    while pair.a.count("snapshots_given_up_total") == 0 {
+        pair.a.run("snapshot", &[&nights.len().to_string()]).ok();
+        nights.push(record.clone());
+        record.write(&pair.a, 0..4000);
+    }
+    shell(&pair, &pair.a, "io 'write -z 32M 20M'").ok();
+    let kept = names(&pair.a);
+    assert!(!kept.is_empty() && kept.len() < nights.len(), "{kept:?}");
+    assert_mentions(&pair.a.run("audit", &[]).ok(), "gave up snapshot 0");
+    assert_mentions(&shell(&pair, &pair.a, "tv export --since 0 out").refused(), "lack of room");
+    pair.rejoin("connected");
+    for (night, then) in nights.iter().enumerate().skip(nights.len() - kept.len()) {
+        pair.nodes().into_iter().for_each(|node| assert_holds(node, &night.to_string(), then));
     }
 }
 
