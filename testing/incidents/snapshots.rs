@@ -81,6 +81,28 @@ fn a_full_backup_through_a_pipe_and_two_incremental_ones_restore_with_stock_tool
 }
 
 #[test]
+fn no_export_spoils_a_chain_of_backups_or_guesses_what_it_lies_over() {
+    let pair = small().start();
+    let week = "io 'write -P 1 0 64k'; tv snapshot mon; tv export --snapshot mon mon.img
+        tv snapshot tue; tv export --snapshot tue --since mon tue.qcow2; mkdir far
+        tv snapshot wed; tv export --snapshot wed --since tue --backing ../tue.qcow2 far/wed.qcow2
+        io 'write -P 2 0 4k'; tv release tue --yes; tv snapshot tue";
+    shell(&pair, &pair.a, week).ok();
+    for (command, reason) in [
+        (
+            "--snapshot tue --since wed --backing far/wed.qcow2 tue.qcow2 --overwrite",
+            "all under it",
+        ),
+        ("mon.img --overwrite", "tue.qcow2 lies over mon.img"),
+        ("--since tue thu.qcow2", "the backup of another snapshot"),
+        ("--since wed --backing wed.inc - >/dev/null", "its name must show its format"),
+    ] {
+        assert_mentions(&shell(&pair, &pair.a, &format!("tv export {command}")).refused(), reason);
+    }
+    shell(&pair, &pair.a, "qemu-img compare far/wed.qcow2 mon.img").ok();
+}
+
+#[test]
 fn a_dirty_bitmap_has_exactly_the_written_trimmed_and_zeroed_blocks_on_either_node() {
     let pair = small().start();
     let script = "io 'write -P 1 0 1M'; tv snapshot one

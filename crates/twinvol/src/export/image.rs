@@ -9,14 +9,15 @@ use anyhow::{Result, anyhow, ensure};
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;
 use twinvol_admin::report::Range;
-use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_host::directory::{Directory, sync_directory};
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::Loss;
 use twinvol_store::BLOCK_BYTES;
 
+use super::chain;
 use super::draft::Draft;
 use super::overlay::Overlay;
+use super::qcow2::Label;
 use super::run::Run;
 use super::stream::Stream;
 use crate::args;
@@ -106,10 +107,9 @@ impl<'a> Image<'a> {
     }
 
     /// Before any block.
-    pub(super) fn be_of(&mut self, size_bytes: u64, since: Option<&SnapshotReport>) -> Result<()> {
-        let overlay = since.map(|it| Overlay::new(self.args, it, size_bytes, self.is_stream()));
-        (self.size_bytes, self.overlay) = (size_bytes, overlay.transpose()?);
-        Ok(())
+    pub(super) fn be_of(&mut self, size_bytes: u64, changes: Option<Label>) {
+        self.overlay = changes.map(|label| Overlay::new(label, size_bytes, self.is_stream()));
+        self.size_bytes = size_bytes;
     }
 
     /// A volume that may lack writes is given with a warning, but not in place of another image.
@@ -246,7 +246,7 @@ fn check_file(args: &args::Export) -> Result<()> {
         existing.len() == 0 || args.overwrite,
         "{path} already holds something; choose another name, or pass --overwrite"
     );
-    Ok(())
+    chain::check_nothing_lies_over(&args.file)
 }
 
 /// Whether it is more than a hole. One that cannot be examined may be.

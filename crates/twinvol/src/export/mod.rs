@@ -1,6 +1,7 @@
 //! `twinvol export`: a raw image of the volume, a snapshot or a copy, or the changes since a snapshot,
 //! from a running node or a stopped one.
 
+mod chain;
 mod draft;
 mod image;
 mod overlay;
@@ -61,7 +62,8 @@ fn choose<'a>(
         let then = flaw.map(|flaw| format!("node {node} said when it took {name}: {flaw}"));
         then.into_iter().try_for_each(|it| image.admit_flaw(it))?;
     }
-    image.be_of(snapshot.map_or(volume_bytes, |it| it.size_bytes), since)?;
+    let label = since.map(|since| chain::label(image.args, snapshot, since)).transpose()?;
+    image.be_of(snapshot.map_or(volume_bytes, |it| it.size_bytes), label);
     Ok([snapshot, since])
 }
 

@@ -7,11 +7,18 @@
 //!
 //! Only the header depends on what follows, and on no more than its length.
 
+use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
 pub(super) const MAGIC: [u8; 4] = *b"QFI\xfb";
 pub(super) const MAX_BACKING_NAME_BYTES: usize = 1023;
 const BACKING_FORMAT: u32 = 0xe279_2aca;
+/// An extension of our own, which QEMU passes over.
+const SNAPSHOT: u32 = u32::from_be_bytes(*b"twin");
+/// After these come the two extensions, the end of those, and the backing file's name.
+const FIXED_BYTES: usize = 104;
+const SNAPSHOT_AT: usize = FIXED_BYTES + 16;
+const NAME_AT: usize = SNAPSHOT_AT + 16 + 8;
 const HAS_SUBCLUSTERS: u64 = 1 << 4;
 /// In an entry: nothing else refers to its cluster.
 const COPIED: u64 = 1 << 63;
@@ -22,11 +29,42 @@ const MOST_BYTES_IN_SMALL_CLUSTERS: u64 = 7 << 40;
 /// Some bytes of the file, with their offset.
 pub(super) type Piece = (u64, Vec<u8>);
 
-/// The older backup, as QEMU is to find it.
-#[derive(Clone)]
-pub(super) struct Backing {
-    pub(super) name: Vec<u8>,
-    pub(super) format: &'static str,
+#[derive(Clone, Copy)]
+pub(super) enum Format {
+    Raw,
+    Qcow2,
+}
+
+/// What a header says of the image's place in a chain.
+pub(super) struct Label {
+    /// The older backup, as QEMU is to find it.
+    pub(super) backing: Vec<u8>,
+    pub(super) format: Format,
+    /// The one that this is the backup of.
+    pub(super) snapshot: Option<CopyId>,
+}
+
+impl Format {
+    pub(super) fn name(self) -> &'static str {
+        ["raw", "qcow2"][self as usize]
+    }
+}
+
+impl Label {
+    /// `None` unless [`Layout::header`] has made this, and no tool has rewritten it.
+    pub(super) fn read(header: &[u8]) -> Option<Label> {
+        let word = |at: usize| Some(u32::from_be_bytes(*header.get(at..)?.first_chunk()?));
+        (header.starts_with(&MAGIC) && word(SNAPSHOT_AT)? == SNAPSHOT).then_some(())?;
+        Some(Label {
+            backing: header.get(NAME_AT..)?.get(..word(16)? as usize)?.into(),
+            format: if header[FIXED_BYTES + 8..].starts_with(b"raw") {
+                Format::Raw
+            } else {
+                Format::Qcow2
+            },
+            snapshot: (word(SNAPSHOT_AT + 8)? == 1).then_some(CopyId(word(SNAPSHOT_AT + 12)?)),
+        })
+    }
 }
 
 pub(super) struct Layout {
@@ -134,16 +172,14 @@ impl Layout {
         ones.chain([(count_table, bytes_of(places))]).chain(entries)
     }
 
-    pub(super) fn header(&self, Backing { name, format }: &Backing) -> Vec<u8> {
-        const FIXED_BYTES: u32 = 104;
-        // The format's extension, and the end of the extensions.
-        const NAME_AT: u64 = FIXED_BYTES as u64 + 16 + 8;
+    pub(super) fn header(&self, Label { backing: name, format, snapshot }: &Label) -> Vec<u8> {
+        let format = format.name();
         let Tail { count_table, l1, .. } = self.tail();
         let short = |number: u64| small::<u32>(number).to_be_bytes();
         let mut header = [
             &MAGIC[..],
             &short(3),
-            &NAME_AT.to_be_bytes(),
+            &(NAME_AT as u64).to_be_bytes(),
             &short(name.len() as u64),
             &self.cluster_bytes.ilog2().to_be_bytes(),
             &self.size_bytes.to_be_bytes(),
@@ -159,13 +195,16 @@ impl Layout {
             &[0; 16],
             // A count has 2^4 bits.
             &short(4),
-            &FIXED_BYTES.to_be_bytes(),
+            &short(FIXED_BYTES as u64),
             &BACKING_FORMAT.to_be_bytes(),
             &short(format.len() as u64),
             format.as_bytes(),
         ]
         .concat();
-        header.resize(small(NAME_AT), 0);
+        header.resize(SNAPSHOT_AT, 0);
+        let ours = [SNAPSHOT, 8, snapshot.is_some().into(), snapshot.map_or(0, |it| it.0)];
+        header.extend(ours.into_iter().flat_map(u32::to_be_bytes));
+        header.resize(NAME_AT, 0);
         [&header[..], name].concat()
     }
 }
