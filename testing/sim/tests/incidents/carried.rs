@@ -288,3 +288,28 @@ fn a_last_sale_is_a_possible_loss_although_the_nodes_first_meet_while_its_disk_i
     }
     assert_eq!(unreported, []);
 }
+
+#[test]
+fn a_last_sale_is_a_loss_if_its_disk_dies_before_a_restored_peer_has_fetched_it() {
+    let (mut unreported, mut lost) = (Vec::new(), 0);
+    for (steps, seller) in (0..100).step_by(4).flat_map(|it| Side::BOTH.map(|side| (it, side))) {
+        let mut pair = selling(usual(steps), seller, false);
+        let backup = pair.back_up(seller.peer());
+        let sale = pair.write(seller, 1);
+        pair.lose_power(seller);
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        (0..steps).for_each(|_| _ = pair.step(millis(u64::MAX)));
+        pair.set_memo_goes_too(false);
+        pair.empty_disk(seller);
+        pair.start(seller);
+        pair.run_for(millis(3000));
+        if !crate::is_kept(&mut pair, seller.peer(), 1, sale) {
+            lost += 1;
+            unreported.extend(losses(&pair).contains(&0).then_some((steps, seller)));
+        }
+    }
+    assert_eq!(unreported, []);
+    assert!(lost > 10, "the peer fetches it too soon");
+}

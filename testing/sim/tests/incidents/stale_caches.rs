@@ -366,7 +366,10 @@ fn a_holder_that_only_the_peer_remembers_does_not_come_back_with_its_stale_cache
 #[test]
 fn an_idle_holder_that_a_restore_brings_back_is_fenced_although_the_peer_has_crashed() {
     let mut let_in = Vec::new();
-    for (seed, side) in (0..4).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
+    let cases = (0..4).flat_map(|seed| Side::BOTH.map(|side| (seed, side)));
+    // Their first meeting may end after so many steps.
+    let ends = [None, Some(4), Some(9), Some(12), Some(17), Some(22)];
+    for ((seed, side), end) in cases.flat_map(|case| ends.map(|end| (case, end))) {
         let mut pair = filled_with(exclusive(seed));
         pair.write(A, 0);
         pair.leave(A);
@@ -383,10 +386,22 @@ fn an_idle_holder_that_a_restore_brings_back_is_fenced_although_the_peer_has_cra
         pair.set_memo_goes_too(true);
         pair.restore(&backup);
         Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        if let Some(steps) = end {
+            pair.cut_link();
+            pair.run_for(millis(20));
+            pair.heal_until_dialled();
+            (0..steps).for_each(|_| _ = pair.step(millis(u64::MAX)));
+            if steps < 10 {
+                pair.reset_link();
+            } else {
+                pair.kill(side);
+                pair.start(side);
+            }
+        }
         pair.run_for(millis(1000));
         pair.use_client(side, 1);
         let is_fenced = pair.try_write(side, 1) == Err(RequestError::Fenced);
-        let_in.extend((!is_fenced).then_some((seed, side)));
+        let_in.extend((!is_fenced).then_some((seed, side, end)));
     }
     assert_eq!(let_in, []);
 }
