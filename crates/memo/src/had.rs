@@ -37,8 +37,11 @@ impl dyn Keeper {
         self.raise_watermark_to_settled();
     }
 
-    /// A meeting of both disks has put those that the peer has had into the watermark.
-    pub fn forget_unsure(&mut self) {
-        self.memo_mut().unsure = Tip::default();
+    /// A meeting of both disks has put those that the peer has had into the watermark. The others
+    /// stay unsure, since the peer may have had them and gone back.
+    pub fn forget_settled_unsure(&mut self) {
+        let left = self.history().lacking(&self.watermark(), self.unsure());
+        let is_here = |&it: &WriteNumber| self.history().has(self.tip(), it);
+        self.memo_mut().unsure = left.write_numbers().filter(is_here).collect();
     }
 }

@@ -49,7 +49,7 @@ pub(super) struct MemoPart {
     #[n(13)]
     #[cbor(default)]
     pub(super) unsure: Tip,
-    /// It has started or stood still since the two last met with both their disks.
+    /// It has started or stood still since the two were last level.
     #[n(14)]
     #[cbor(default)]
     pub(super) was_down: bool,

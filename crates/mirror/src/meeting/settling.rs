@@ -137,7 +137,7 @@ impl<'a> Hellos<'a> {
             versions.memo_mut().find_losses(&peer, &name);
             versions.settle(&peer);
             versions.memo_mut().raise_watermark_to_base();
-            versions.memo_mut().forget_unsure();
+            versions.memo_mut().forget_settled_unsure();
             must_meet_again = self.settle_replica(versions);
         }
         // The next hello waits until that loss is durable.
