@@ -13,6 +13,8 @@ use crate::record::{NEVER, NODES, Node, Round, Time, peer};
 /// A node with a hung disk may already be serving through its peer, unknown to the record. A write
 /// that waited this long for the first sign of that was certainly held up.
 const HELD_UP: Time = 500_000;
+/// Such a node still passes its writes on. One that is sent this soon after may cross it on the link.
+const CROSSING: Time = 20_000;
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     let mut require =
@@ -23,10 +25,11 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
         require(node, &|write| write.abandoned.then_some(write.end), &|_| true);
     }
     for stall in &timeline.stalls {
-        let (period, margin) = (&stall.period, if stall.paused { 0 } else { HELD_UP });
+        let (margin, crossing) = if stall.paused { (0, 0) } else { (HELD_UP, CROSSING) };
+        let period = &stall.period;
         let held_up = |write: &Write| write.start + margin < period.end && write.end > period.start;
         let meanwhile = |write: &Write| period.start < write.start && write.end < period.end;
-        require(stall.node, &|write| held_up(write).then_some(write.start), &meanwhile);
+        require(stall.node, &|write| held_up(write).then_some(write.start + crossing), &meanwhile);
     }
 }
 

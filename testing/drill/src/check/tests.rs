@@ -468,6 +468,18 @@ fn a_write_that_sat_through_a_stall_fails_rather_than_land_late() {
 }
 
 #[test]
+fn writes_that_cross_on_the_link_take_either_order_beside_a_hung_disk_but_not_a_pause() {
+    let cross = |stall, wake| {
+        let story = story().then(stall).request(A, 1, WRITE, Outcome::Acknowledged);
+        let mut story = story.write(B, 1, 2);
+        story.now += 1_000_000;
+        story.then(wake).answer(0).read(B, 1, 1)
+    };
+    cross(What::DiskHang(A), What::DiskBack(A)).breaks(&[]);
+    cross(What::Pause(A), What::Resume(A)).breaks(&[NoLateWrites]);
+}
+
+#[test]
 fn a_connection_that_has_read_a_write_in_flight_may_be_closed_at_the_meeting() {
     let cut = story().request(B, 1, WRITE, Outcome::Lost).then(What::Kill(B)).answer(0);
     let closed = |story: Story| story.request(A, 2, READ, Outcome::Lost);
