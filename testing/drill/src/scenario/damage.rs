@@ -20,6 +20,8 @@ use crate::stage::Stage;
 const BLOCK_BYTES: usize = 4096;
 /// Each cell of the map has its own parity.
 const CELL_BLOCKS: usize = 64;
+/// How a page of the map begins, a commit or a checkpoint's frame, and the parity of a short one.
+const METADATA: [[u8; 4]; 3] = [*b"twnV", *b"TWNp", [!b'T', !b'W', !b'N', !b'p']];
 
 /// The only disk with some sales cannot read them while its peer fetches them, and then can again.
 pub(super) fn read_errors(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -131,42 +133,45 @@ pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
     booth.sell(victim, 1000)?;
     stage.linger(300..600);
     stage.kill(victim)?;
-    stage.recorder.event(What::DiskFault(victim), || {
+    let what = stage.recorder.event(What::DiskFault(victim), || {
         let blocks =
             |name| anyhow::Ok(usize::try_from(data.join(name).metadata()?.len())? / BLOCK_BYTES);
         let flip = |name, blocks| flip_bit(stage, &data.join(name), blocks);
         // Either checkpoint may be the current one, and so may any cell of the map.
         let (what, flipped) = match stage.below(3) {
-            0 => ("logs", flip("log", 0..blocks("log")?)),
+            0 => ("logs", flip("log", 0..blocks("log")?)?),
             1 => {
-                let mut cells = (0..blocks("map")?).step_by(CELL_BLOCKS);
-                ("maps", cells.try_for_each(|first| flip("map", first..first + CELL_BLOCKS)))
+                let cells = (0..blocks("map")?).step_by(CELL_BLOCKS);
+                ("maps", cells.map(|at| flip("map", at..at + CELL_BLOCKS)).sum::<Result<u32>>()?)
             }
-            _ => ("checkpoints", flip("checkpoint-a", 0..1).and(flip("checkpoint-b", 0..1))),
+            _ => ("checkpoints", flip("checkpoint-a", 0..1)? + flip("checkpoint-b", 0..1)?),
         };
-        stage.reach(format!("{what} with a flipped bit"));
-        flipped
+        ensure!(flipped > 0, "found no metadata to damage in the {what}");
+        anyhow::Ok(what)
     })?;
     stage.start_and_await(victim)?;
+    stage.read_back(victim)?;
     booth.find_all(victim, Promise::OutlastsDamage)?;
+    let findings = stage.depot.node(victim).status()["findings"].to_string();
+    let how = if findings.contains("DAMAGE_SEEN") { "seen" } else { "not seen" };
+    stage.reach(format!("{what} with a flipped bit that was {how}"));
     stage.heal();
     find_without(stage, victim, booth)
 }
 
-/// In one of the last few of those blocks that begin a frame, if any does. The others hold data.
-fn flip_bit(stage: &Stage, path: &Path, blocks: std::ops::Range<usize>) -> Result<()> {
+/// In one of the last few of those blocks that hold metadata, if any does. Returns how many it has flipped.
+fn flip_bit(stage: &Stage, path: &Path, blocks: std::ops::Range<usize>) -> Result<u32> {
     let file = File::options().read(true).write(true).open(path);
     let file = file.with_context(|| path.display().to_string())?;
-    let mut magic = [0; 4];
-    File::open(path.with_file_name("blocks"))?.read_exact_at(&mut magic, 0)?;
     let in_use = |block: usize| {
         let (offset, mut head) = ((block * BLOCK_BYTES) as u64, [0; 32]);
         file.read_exact_at(&mut head, offset).ok()?;
-        head.starts_with(&magic).then_some((offset, head))
+        METADATA.iter().any(|magic| head.starts_with(magic)).then_some((offset, head))
     };
     let last: Vec<_> = blocks.rev().filter_map(in_use).take(40).collect();
-    let Some((offset, mut head)) = stage.rng.borrow_mut().choice(last) else { return Ok(()) };
+    let Some((offset, mut head)) = stage.rng.borrow_mut().choice(last) else { return Ok(0) };
     head[stage.below(head.len())] ^= 1 << stage.below(8);
     file.write_all_at(&head, offset)?;
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    Ok(1)
 }
