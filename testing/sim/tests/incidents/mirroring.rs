@@ -52,15 +52,18 @@ fn a_trimmed_block_is_zeros_on_both_nodes_and_takes_no_space() {
 fn overwriting_for_ever_does_not_grow_the_files() {
     let mut pair = filled_pair(3);
     // The log follows the load, so the files breathe.
-    let mut most_while_overwriting = |times| {
+    let mut overwrite = |times| {
         let sizes = (0..32).cycle().take(times).flat_map(|block| {
             pair.write(B, block);
             Side::BOTH.map(|side| pair.disk_blocks(side))
         });
-        sizes.max().unwrap()
+        let most = sizes.max().unwrap();
+        pair.run_for(millis(5000));
+        (most, Side::BOTH.map(|side| pair.disk_blocks(side)))
     };
-    let (early, late) = (most_while_overwriting(500), most_while_overwriting(5000));
+    let ((early, early_at_rest), (late, late_at_rest)) = (overwrite(500), overwrite(5000));
     assert!(late <= early + 32, "{early} blocks have become {late}");
+    assert_eq!(early_at_rest, late_at_rest);
 }
 
 #[test]
