@@ -7,6 +7,7 @@ mod faults;
 mod floods;
 mod formats;
 mod model;
+mod no_room;
 mod older;
 mod owner;
 mod parking;
