@@ -9,7 +9,7 @@ Each is as of when it was written, so the older ones describe the first design, 
 | The code | [layout](layout.md), [memo-crate](memo-crate.md) |
 | The protocol | [five-rules](five-rules.md), [who-may-write](who-may-write.md), [fetch-then-switch](fetch-then-switch.md), [core-protocol](core-protocol.md), [link](link.md), [second-path](second-path.md), [short-timer](short-timer.md), [small-packets](small-packets.md), [last-disk](last-disk.md), [tagged-fields](tagged-fields.md), [link-timeout](link-timeout.md), [impatience](impatience.md), [restored-disks](restored-disks.md), [possible-losses](possible-losses.md), [merging-by-itself](merging-by-itself.md) |
 | The store | [store-layout](store-layout.md), [store-format](store-format.md), [large-maps](large-maps.md), [map-seam](map-seam.md), [paged-store](paged-store.md), [lived-in](lived-in.md), [conversion](conversion.md), [comparing](comparing.md), [parked-sets](parked-sets.md), [long-meeting](long-meeting.md), [smaller-sets](smaller-sets.md), [disk-engines](disk-engines.md), [device-queue](device-queue.md), [full-disk](full-disk.md), [vouching](vouching.md) |
-| Speed | [baseline](baseline.md), [load-generator](load-generator.md), [write-path](write-path.md), [durability](durability.md), [carried-commits](carried-commits.md), [leased-stamp](leased-stamp.md), [resync-order](resync-order.md), [resync-pacing](resync-pacing.md), [ceiling](ceiling.md), [short-turns](short-turns.md), [short-path](short-path.md), [lone-write](lone-write.md), [timing-switches](timing-switches.md) |
+| Speed | [baseline](baseline.md), [load-generator](load-generator.md), [write-path](write-path.md), [durability](durability.md), [carried-commits](carried-commits.md), [leased-stamp](leased-stamp.md), [resync-order](resync-order.md), [resync-rates](resync-rates.md), [resync-pacing](resync-pacing.md), [ceiling](ceiling.md), [short-turns](short-turns.md), [short-path](short-path.md), [lone-write](lone-write.md), [timing-switches](timing-switches.md) |
 | Many pairs | [storm](storm.md), [sharing](sharing.md), [cheap-nodes](cheap-nodes.md), [fleet](fleet.md) |
 | Clients | [one-writer](one-writer.md), [nbd-protocol](nbd-protocol.md), [client-bounds](client-bounds.md), [late-writes](late-writes.md), [memo-file](memo-file.md) |
 | Operators | [deciding](deciding.md), [service](service.md), [backups](backups.md), [import](import.md), [auditor](auditor.md), [growing](growing.md), [audit-log](audit-log.md), [monitoring](monitoring.md), [log-backlog](log-backlog.md), [admin-api](admin-api.md), [pages](pages.md), [key-check](key-check.md), [key-proof](key-proof.md), [joining-and-keys](joining-and-keys.md), [packaging](packaging.md) |

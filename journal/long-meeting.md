@@ -47,10 +47,40 @@ The worst run was the last, at a load near 100. At 18 million, a write on the no
 
 Two unions of whole sets went into slices, and were not timed. A `promote` stages the volume's marks together with the differences. A replica that misses much, and goes on as the peer's merge, gains its blocks before the meeting settles.
 
+## Second step: the writes, and a second cut
+
+The writes of a node that is behind still waited for all marks. They must go into both volumes: as a guest's they would leave it outdated, and unable to sell after the next cut.
+
+| Option | |
+|---|---|
+| Start the feed with every block missing, and let the marks take blocks away | The status and the bounds of losses need exact sets, and a cut half way would cost a whole copy |
+| Start it at once, and name the replica only after the marks | The leader's writes would queue behind marks. A flap would leave an older replica behind what it was told, to be fetched again |
+| **Open it for the follower's writes alone** | Chosen. Those name only the common version, so they need no marks. The leader goes on alone, and a cut leaves nothing new to account for |
+
+It opens only if the follower has a write waiting. A mark may follow such a write, so the resync spares only writes from after the start.
+
+`twinvol-bench meeting` then showed a second long cut, on top of an unfinished fetch, at 1,543 MiB and with waits of 2.4 s. These came with it:
+
+1. **New marks join the replica's in place,** and the hello says from where those count. So a restart sends none twice. A note says that the replica's marks name all that it has fetched, which spares a walk through the map.
+2. **Nearly equal twins share their memory.** One mirrored write had made a chunk of `Unknown` a full copy of `Missing`'s.
+3. **No dump is made in a flood of marks.** It kept each commit meanwhile in memory, and appended them all in one turn.
+4. **Clients get a turn, and room in the log, between long slices.** Eight slices could share a turn, and fill each commit before any write.
+5. **The start does not wait for the count of trims,** unless room depends on it. 1 had uncovered that: the peer's writes waited 250 ms, and it left.
+6. **`diff` and `resolve` intersect sets on their own thread,** and keep at most 8 MiB of the overlap.
+7. **The last of a merge is one slice.** It took a turn for each chunk, while writes were held.
+
+The first three columns are single runs of dev builds on an overloaded machine. The last is the median of [three on a quiet one](long-cut-runs.txt). The opening and 1 to 3 were not timed apart, and 7 was not timed.
+
+| | Before | Open, and 1 to 3 | 4, 5 and 7 | 6 |
+|---|---|---|---|---|
+| 18 million, longest write, ms | 547 | 38 | | 12 |
+| 500 million | 2,947 | 75 | 72 | 23 |
+| 500 million on both | 304 | 173 | 36 | 18 |
+| Its peak memory, MiB | 745 | 616 | 615 | 480 |
+| After a second cut | 1,542 | 663 | 768 | 633 |
+
 ## What is left
 
-- **The writes of a node that is behind still wait for the feed, and so does the first fetch.** They must go into both volumes. As a guest's they would leave the node outdated, and unable to sell after the next cut.
-  The likely cure is to start the feed with every block missing, and let the marks then take blocks away. To miss more is always safe. But the status, the bounds of losses and a cut half way all count on exact sets, so it was not built.
-- A second long cut, on top of an unfinished fetch, makes `Unsent` and `Unknown` differ from their twins, and stages new marks beside the old. That could add 384 MiB to the 595, and was not measured.
-- `diff` and `resolve` beside marks that prove nothing still intersect whole sets in one turn.
-- Switches and merges were not timed at 500 million.
+- The first fetch still follows all marks: 1.1 to 1.4 s in a divergence, and up to 2.4 s after a second cut. Unions of sorted lists are the largest part. Fetching earlier would put data into the replica that its tip does not name.
+- Those stores have marks, but no map. A full one's own memory comes on top. And a second long cut after half a fetch makes five different sets, of 128 MiB each. Only parking live sets would bound that.
+- A merge at 500 million was stopped after 395 s on a busy machine. It had taken 470 MiB after three minutes, and its waits are unknown.

@@ -1,0 +1,46 @@
+# How fast a resync can go
+
+**Problem.** A pair should be level in a tenth of a split at 15,000 writes/s, which is 586 MiB/s, or at 0.8 of what its disks can spare, with p99 at most doubled.
+`twinvol-bench resync` compares each case with fio on the same disks. [long-cut-runs.txt](long-cut-runs.txt) has the published runs.
+
+**The roofline.** With both nodes on one virtual disk, fio copies 450 to 550 MiB/s of scattered blocks, and 350 to 450 beside the clients' writes. So the disk rules out a tenth.
+With the target in memory, a fill reached 793 MiB/s of fio's 4,627. That is the two event loops: copying, TLS and checksums are a quarter of each, and the rest of the profile is flat.
+
+## The price of speed
+
+Fixed windows beside 15,000 writes/s, one run each. A lot is 15 blocks.
+
+| Lots under way, in so many batches | MiB/s | Of fio's | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 4 in 4 | 77 | 0.24 | 4.3 | 16.0 |
+| 16 in 8 | 214 | 0.65 | 6.5 | 9.7 |
+| 48 in 6 | 253 | 0.68 | 13.1 | 19.4 |
+| 48 in 3 | 268 | 0.87 | 10.6 | 17.8 |
+| 128 in 8 | 346 | 1.07 | 21.9 | 35.7 |
+| 128 in 13 | 289 | 0.80 | 31.9 | 47.1 |
+
+Connected, p99 was 5 to 6 ms. So on this disk 0.8 of the spare rate costs nearly three times that, and **both targets cannot be had together** with a window. Fetched blocks share the clients' commits on the target, and latency ranks first.
+
+## The changes
+
+1. **Batches grow with the window,** and the link sends 256 KiB of them in a turn, not 64. Idle: from 355 to 382 MiB/s.
+2. **The tail's ceiling is halved once for a stall,** and never below one batch. It was halved in each epoch of one, and a trace showed it at a trickle for over a second.
+   Loaded, with 1: from 108 to 160 MiB/s, which is inside the old range of 52 to 186. It was not timed by itself.
+3. **The map is loaded ahead** of the batches. No mapped volume was timed, so its gain is unknown.
+4. **A merge, or the fetch of trims, waits for the sweep** at a million runs in memory. A merge of 18 million peaked at 185 MiB. It took 43 s on a busy machine, where format 6 took about 20.
+
+## What failed
+
+- **1 and 3 first halved the rate** beside other pairs: 78 MiB/s idle and 54 loaded, against 186 and 105. Two causes were found by reading. A large batch overdraws the machine's budget, which the sender takes for a reason to slow down. And the look ahead ran again in each turn of a wait.
+  Batches now stay small once the budget has held one back. The fixed build was timed only without neighbours.
+- fio's reads in order starved its writes, so a fill seemed to do twice the disk's rate. Both streams are now held to their mean.
+
+## Fetched blocks are written twice
+
+They go to the log, and the sweep copies them to their slots. It lags by 15 s, so a short fill does not pay for that: 1 GiB went at 702 MiB/s, but 7.6 GiB at about 345. That is one run, timed from a trace, and the source's own sweep shared the disk.
+
+Writing them straight to slots needs no change of format. The store would write them to free slots, and a visit would enter those in its pages, and log their leaving `Missing` together with its `Swept`. Three things make that delicate, and it was not built:
+
+- Such a visit must be given up if the replica is set aside, branched or marked again meanwhile.
+- It must not overwrite what the new blocks displace, since a crash brings that back.
+- It rewrites a segment, so a resync of few blocks in each must stay with the log.
