@@ -14,6 +14,9 @@ use crate::disk::SimDisk;
 /// The write behind each cell of each block, where the block is readable.
 type Contents = Vec<Option<[WriteId; CELLS]>>;
 
+/// A memo knows of every acknowledged write, but not of one in flight that has only been read.
+const ROLLBACK: &str = "a rollback by one write";
+
 impl Oracle {
     /// `side` has just opened `disk`. That settles what became of the writes that were in flight.
     pub(crate) fn recovered(&mut self, side: Side, disk: &mut SimDisk) {
@@ -63,7 +66,7 @@ impl Oracle {
     pub(crate) fn audit_rollback(&self, side: Side, disk: &mut SimDisk, damaged: &[u32]) {
         disk.lose_all_unsynced();
         let offline = Offline::open(disk).expect("it has just been started");
-        self.audit_volume(side, &offline, disk, "a rollback by one write", damaged);
+        self.audit_volume(side, &offline, disk, ROLLBACK, damaged);
     }
 
     fn audit_volume(
@@ -74,7 +77,10 @@ impl Oracle {
         fault: &str,
         damaged: &[u32],
     ) -> Contents {
-        let volume = self.recovered_volume(side, &offline.copies(), &offline.doubt_copies());
+        let mut volume = self.recovered_volume(side, &offline.copies(), &offline.doubt_copies());
+        if fault == ROLLBACK {
+            (0..self.layout.cells()).for_each(|it| volume.unpin_unacknowledged(it, &self.writes));
+        }
         let (contents, is_hole) = self.export_with_holes(side, offline, disk, Export::Volume);
         for (block, values) in contents.iter().enumerate().filter(|_| !self.nodes[side].disk.empty)
         {

@@ -66,6 +66,13 @@ impl Version {
         self.ruled_out.extend(others.map(|(_, piece)| piece));
     }
 
+    /// Forgets what reads have ruled out in `cell`, if they saw a write that is not acknowledged.
+    pub(super) fn unpin_unacknowledged(&mut self, cell: usize, writes: &Writes) {
+        if !self.tops(cell, writes).any(|(_, piece)| self.has.contains(piece)) {
+            self.ruled_out.remove(&writes.to(cell).map(|(_, piece)| piece).collect());
+        }
+    }
+
     /// Whatever `other` may read as, this may too, unless it `has` something newer.
     pub(super) fn admit(&mut self, other: &Version) {
         self.receive(other);
