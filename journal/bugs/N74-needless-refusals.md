@@ -71,3 +71,6 @@ Of 50,000 fresh schedules at 218fb709, none had a grave failure and five had a l
 | 720006156 `--holds`, 720001523 `--swarm` | `the-oracle-misses-a-restored-holders-grace`. The hold rightly lapses after its 1.5 s, so this is the oracle's mistake | 64 | 0 |
 
 50,000 more at 6df6d17a added three needless closes and a needless fence. None was traced. Their stories are `a-third-needless-close` and `another-needless-fence`. Seed 5000730001941 has thousands of blocks, and the oracle's last audit had not ended after three minutes.
+
+Three more stories came from 53,000 fresh schedules on format 7. `both-lose-power-within-a-holders-first-write` is the price of [N300](N300-a-restored-holder-beside-a-crashed-peer.md)'s fix.
+`an-accept-on-a-full-disk-closes-a-client` and `a-disk-breaks-after-an-accept` were not traced.
