@@ -33,6 +33,8 @@ Connected, p99 was 5 to 6 ms. So on this disk 0.8 of the spare rate costs nearly
 
 - **1 and 3 first halved the rate** beside other pairs: 78 MiB/s idle and 54 loaded, against 186 and 105. Two causes were found by reading. A large batch overdraws the machine's budget, which the sender takes for a reason to slow down. And the look ahead ran again in each turn of a wait.
   Batches now stay small once the budget has held one back. The fixed build was timed only without neighbours.
+- `full --power --cases diverged --blocks 350000 --real 350000 --rate 500` split the pair about a second into the fetch that follows the second power loss, for a slow peer. The nodes met again within 0.2 s, but the run ended before reading back.
+  The guess was a window of 16 MiB on those slow disks, so batches now stay small once one has taken 100 ms. It happened again in the same way, and the cause is unknown.
 - fio's reads in order starved its writes, so a fill seemed to do twice the disk's rate. Both streams are now held to their mean.
 
 ## Fetched blocks are written twice
