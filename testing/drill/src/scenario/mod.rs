@@ -108,7 +108,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("empty-disk", disks::empty_disk),
     scenario("bad-disk", disks::bad_disk),
     scenario("attach", disks::attach),
-    scenario("emptied", disks::emptied).long(),
+    scenario("emptied", disks::emptied).long().own_pair(),
     scenario("full-disk", disks::full_disk),
     scenario("flipped-bits", disks::flipped_bits),
     scenario("anything", processes::anything).power(),
