@@ -62,3 +62,40 @@ Each segment counts its *breaks*, so nothing has to tell the store that it was c
 Half of the store's model runs have it on. Their 1,200 seeds pass. The simulator's stores are too small to set it off.
 
 A pair of 1 GiB that 0.1.0 had overwritten twice read 253 MiB/s just after its conversion. It was in order about 40 s later, and read 1,150, against 993 when fresh. That is one loaded run. A volume of 4 TiB was not timed.
+
+## The runs
+
+```text
+aged --mib 1024, quiet, in the order run; ms
+         fill MiB/s  ageing/s   p99 | database p50   p99  p99.9  commits p99  reads p99  B/write
+74529b7         438    41,931   4.5 |         3.01  6.62   8.03         9.97       1.72    8,495
+bae5a63f        563    55,385  11.1 |         2.18  3.71   4.37         5.89       1.86   14,012
+74529b7         472    45,466   4.0 |         3.22  7.23   8.68        10.54       2.06    8,479
+bae5a63f        554    55,962  11.4 |         1.72  2.96   4.59         4.75       1.47   15,082
+74529b7         563    49,484   3.8 |         2.65  4.89   6.27         7.48       1.44    8,600
+bae5a63f        639    59,175  11.1 |         2.09  3.98   4.75         5.98       1.84   14,323
+
+lived-in, 4 TiB; p50, p99 and p99.9 in ms, and bytes to the store a write
+                               fresh                      lived-in
+4d3b4561  even, b on a loop    1.69  3.13  6.67  9,476    3.22  29.4  39.3  10,509
+bae5a63f  database             11.8   557   594  9,895    3.35   697   762  14,551
+bae5a63f  even                 1.45  2.86  5.94  9,010    2.47  4.81  7.94  14,752
+bae5a63f  saturated            54,267/s                   38,969/s
+cold, warm and the disk's own read in us, in three runs: 337 277 94; 281 223 74; 309 231 127
+
+large, loaded; peak MiB on a and b, and seconds to the status
+fetched, a copy, on the way to 88b15671   355 385 1.51; 349 223 1.44
+the same at 88b15671                      296 223 1.31; 283 223 1.23; 292 223 1.58
+500 million a side                        571 538 1.66; 582 539 1.33
+16,380 GiB, one node                      163 0.76; 159 1.11; 169 1.28
+```
+
+## What is open
+
+- **A database's traffic stalled for over half a second** in the last run, on the fresh volume and on the lived-in one. Its machine's CPUs waited 74 s for the host's, and an earlier quiet run had a p99 of 4 ms lived-in and 17 fresh.
+  Two loaded runs fell behind by 1 and 5 s, which says little. It needs a quiet run.
+- **That run's sweep went flat out**, at 3.6 bytes a byte. The log may take a fifth of the free space, and on that disk that was less than a whole log. So the lap was presumably half as long as the forged writes were laid out for. `lived-in` should allow for that.
+- A warm read over NBD already takes 1.8 to 3 times the disk's own. The map's page adds only 60 to 80 us.
+- While the sweep catches up, p50 is 2.4 ms where it was 1.6. Arrears could be spread over a longer time.
+- "Any free slot" was not built, since the swept store beats format 6 with a database's traffic. That was measured on 1 and 2 GiB only.
+- That a full volume needs under 3% more than its size rests on arithmetic: 0.8% for the log, 0.35% for its slots, up to 0.7% for the map, and 0.8% while it is put in order.
