@@ -93,7 +93,9 @@ the same at 88b15671                      296 223 1.31; 283 223 1.23; 292 223 1.
 ## What is open
 
 - **A database's traffic stalled for over half a second** in the last run, on the fresh volume and on the lived-in one. Its machine's CPUs waited 74 s for the host's, and an earlier quiet run had a p99 of 4 ms lived-in and 17 fresh.
-  Two loaded runs fell behind by 1 and 5 s, which says little. It needs a quiet run.
+  Two loaded runs fell behind by 1 and 5 s, which says little.
+  The suspect is tmpfs. On a calmer machine, a fresh pair there had longest waits of 217 and 101 ms, and in the second run one `fallocate` of 118 MiB of slots took 90 ms. Those of the log took over 20. On ext4 in memory the longest wait was 39 ms.
+  That was not shown for the lived-in pair, which needs a quiet run with two real disks.
 - **That run's sweep went flat out**, at 3.6 bytes a byte. The log may take a fifth of the free space, and on that disk that was less than a whole log. So the lap was presumably half as long as the forged writes were laid out for. `lived-in` should allow for that.
 - A warm read over NBD already takes 1.8 to 3 times the disk's own. The map's page adds only 60 to 80 us.
 - While the sweep catches up, p50 is 2.4 ms where it was 1.6. Arrears could be spread over a longer time.
