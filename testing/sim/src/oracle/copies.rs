@@ -491,6 +491,11 @@ impl Oracle {
 
     /// `side` has promoted the copy that it was told to, and has left its volume as `copy`.
     fn promoted(&mut self, side: Side, copy: Option<CopyId>) {
+        // A write of the peer's that is in flight may have arrived in the very turn of the promotion.
+        if let Some(peers) = self.peers(side).filter(|_| self.nodes[side].claims.connected) {
+            let in_flight = peers.volume.may_have.without(&peers.volume.has);
+            self.nodes[side].disk.volume.may_have.add(&in_flight);
+        }
         self.accepted(side);
         let watched = &mut self.nodes[side];
         watched.link.inspect(|_| self.link.parted[side] = Some(watched.disk.clone()));
