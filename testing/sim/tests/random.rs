@@ -96,6 +96,25 @@ fn schedules_keep_every_promise_with_snapshots() {
     }
 }
 
+fn replay(seed: u64) {
+    let report = runner::run(seed..seed + 1, 1, |seed| Kind::Ordinary.run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+/// N370.
+#[test]
+fn a_large_write_keeps_its_room_while_it_waits_for_the_map() {
+    replay(8_000_830_002_027);
+}
+
+/// Open bug N371.
+#[test]
+#[should_panic = "reports a loss, but nobody replaced a disk"]
+fn promoting_snapshots_on_both_sides_raises_no_alarm() {
+    replay(8_000_830_000_737);
+}
+
 #[test]
 fn schedules_keep_every_promise_while_the_volume_grows() {
     run_some_of_each_kind(GROWING_SEEDS.start);

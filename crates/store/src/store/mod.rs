@@ -42,8 +42,8 @@ pub struct Flaws {
 struct Demand {
     /// The most blocks that a write has waited for since the last poll.
     wanted: u64,
-    /// The last such wish, while growth is refused. To forget it would be to say that there is room,
-    /// and a node would rejoin its peer for ever, only to be refused the same batch.
+    /// The last such wish, while the map is being read or growth is refused. To forget it would be to say
+    /// that there is room, and a node would rejoin its peer for ever, only to be refused the same batch.
     unmet: u64,
     /// A write was waiting at the last poll.
     is_waiting: bool,

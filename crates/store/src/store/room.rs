@@ -176,7 +176,9 @@ impl Store {
             &self.contents,
             &self.tuning.paging,
         );
-        if wanted > 0 || !self.space.is_tight() {
+        // A write that has got its room may now wait for the map, and must find that room again.
+        let may_return = self.space.is_tight() || self.cache.is_due() || self.cache.is_reading();
+        if wanted > 0 || !may_return {
             self.demand.unmet = wanted;
         }
         let (blocks, is_making_room) = (self.demand.unmet, self.is_making_room());
