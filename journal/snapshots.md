@@ -1,0 +1,30 @@
+# Snapshots and incremental backups
+
+Issue 48, item 1. [Backups](../docs/backups.md) says how to use them.
+
+## Decisions
+
+- **A snapshot is a third kind of entry in the copies' catalogue,** so exports, fetching and releases are the copies'. It has no tip and no note in the memo, since losing one loses no write. So its promotion has no parents: the pair always diverges, and compares by hash ([N371](bugs/N371-a-promoted-snapshot-passes-for-a-restore.md) may come of that).
+- **A level pair takes it in the feed,** between the same two writes on both nodes. Otherwise a node takes it alone, and the other fetches it before it says `connected`.
+- **They are fetched newest first, each on top of the next newer.** Building each on the volume would take room by the square of their number.
+- **Giving one up is each node's own affair.** The peer keeps its own, and it is not fetched again. A resync that does not fit gives up one at a time; at first it dropped them all.
+- **One name on both sides** becomes `NAME~NODE` on both, for good, so that no script picks the wrong one.
+- **The qcow2 writer is our own,** since the libraries seek, and a backup must go through a pipe. An independent check found two ways to a wrong restore, which `export/chain.rs` now guards against.
+- **A page has one item for a span of versions.** With one for each version, 32 snapshots left 0.14 to 0.68 of the write rate, with stalls of up to a second.
+
+## Measured
+
+With `twinvol-bench snapshots`, in the dev profile, on a shared and busy machine. None of it is from a quiet one.
+
+| Target | Seen | Verdict |
+|---|---|---|
+| Under 10 ms of held writes on a full 4 TiB | On a forged 512 GiB at 15,000 writes a second, the longest write during a take: 2.7 ms in the median, 6.9 at worst | 4 TiB was not run |
+| 32 cost under 10% of the write rate | One run on a saturated 1 GiB: 1.08 of the rate with uniform writes, 0.83 with skewed ones | Not shown |
+| No memory to speak of | 5 to 14 MiB for 32, on that volume | Met there |
+| `--since` goes by the changes | On 512 GiB: 26 MiB in 0.94 s, 728 MiB in 4.9 s | Met |
+| `export` at 0.8 of the slower disk | 714 MiB/s to the same disk, where fio copied at 179 to 312; about 1,100 to `/dev/null`; on tmpfs 408 against fio's 2,355 | Met on this disk; missed on tmpfs, and not to be expected above about 1 GB/s |
+
+## Left
+
+- The seven planted bugs compile, but have not been run through `scripts/planted`.
+- After a new data disk, that node's audit log has each live snapshot's `take` a second time, with the time at which it came back.
