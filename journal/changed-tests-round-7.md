@@ -1,6 +1,6 @@
 # An independent check of the tests that changed since e75a101d
 
-A fault test may only be replaced by one as strict. A reviewer who wrote none of these changes read those that came with the [paged store](paged-store.md), up to f0697959. The verdicts are model-labelled. A row that names no run rests on reading. The reviewer's own mends have had no second check.
+A fault test may only be replaced by one as strict. A reviewer who wrote none of these changes read those that came with the [paged store](paged-store.md), up to 6f59c95c. The verdicts are model-labelled. A row that names no run rests on reading. The reviewer's own mends have had no second check.
 
 ## What is still weaker
 
@@ -14,6 +14,7 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 | The real tests of flapping and overwriting (7fd3991b, 5d669a60, c2bd10ed) | They allowed all files 1 MiB of growth. Now the log may take 12 MiB, the map 8 and spare slots 22, on disks of 64 MiB only. Exact checks remain in the simulator and the store's model |
 | 818ad3a8 takes two unreadable blocks under the last head for a torn commit, and writes over them | A start used to refuse. An acknowledged commit there now rests on the memo, as one with wrong bytes always did |
 | The peer's fuzzer has no patience (22e3fe30) | The only writer's early leaving, which is the default, is not fuzzed |
+| The tests of N370 and N371 each replay one seed | A change of timing can empty the first, and fail the second although nothing is fixed |
 | Old tests without a successor by name | Two on giving slots back for ever to a disk that another program fills. And for format 7, a forged slot that two blocks share, and marks outside the volume |
 
 ## What was unsound, and is mended
@@ -40,11 +41,12 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 | 25185c1e, 18284e09, 88ddf76f | The oracle or its driver was wrong |
 | b5db5554 | It blinded one rule of the oracle, unmarked. 7c66793b mended that |
 | dbf1a65e, a rollback and a write that was only read | The oracle asked more than was promised. It still demands every acknowledged write |
+| b9292b37, a write in the turn of a promotion | Only its body marks it. It admits only the peer's unacknowledged writes, on a connected node, and excuses no loss |
 | 15013791, writes that cross beside a hung disk | Either order is right for writes that are in flight together. It no longer judges rivals within 20 ms |
 | 02062acc | It drops an expected failure, unmarked. Seed 1267 passes, and a direct test replaces it |
 | 7fd3991b, 4328baaf, 8a815a71, the sizes of full disks | The same checks, and one more. Both tests of `empty` also passed once without their new sweep |
 | 976b67de, 5147138b, 77d9b43d, 709af033 | The same faults, where the data now lies |
-| 5eb3e4a8, 2a129783 | By their messages, they mend only a setup |
+| 5eb3e4a8, 2a129783 | They mend only a setup |
 | cfb920c8, `cut-short` | Of 8 rounds, 5 were refused and 3 started |
 | The old engine's model test | The new one has the same contents as its model, with crashes, rot and full disks |
 
