@@ -351,6 +351,11 @@ impl Oracle {
         // A promotion ends the link. One that still waits for the map may be overtaken by a resolve.
         let stays_linked = self.nodes[side].claims.diverged && sight.link.is_some();
         if sight.evicts && self.is_promoting(side) && !stays_linked {
+            // Both may end in one turn. The resolve then has the first copy, and the promotion the second.
+            let first = new.iter().find(|copy| copy.node == side.name()).map(|copy| copy.id);
+            if first != left && first.is_some() && self.nodes[side].claims.diverged {
+                self.lost(side, first);
+            }
             self.promoted(side, left);
         } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
             self.lost(side, Some(left));
