@@ -7,6 +7,55 @@ or the daemon. The checks of the first design, with the old numbers above 36, ar
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
+## The paged store, snapshots, `grow` and `import`
+
+A checker who wrote none of the code listed what the requirements, the guarantees, the promises, the page on backups and the changelog say, and ran real daemons of the dev profile against that.
+**No acknowledged write was lost unreported, and no read was wrong.** Two ways to make a bad backup were found, and are fixed. The machine was overloaded, so no time limit was judged.
+
+### Recorded under faults
+
+This is [the harness below](#since-010), with data disks of 260 MiB. During the faults both nodes now also take, read and release snapshots, export increments, and grow the volume.
+A snapshot must be one moment of the record, equal on both nodes, and never change. Its dirty bitmap must have each block that differs, and `qemu-img` must restore it.
+
+| Commits | Seeds from | Rounds | Faults | Acknowledged writes | Snapshots | Increments restored | Grows | Result |
+|---|---|---|---|---|---|---|---|---|
+| c2bd10ed, c3e2e918, b72cc332 | 911001, 912001, 913001 | 231 | 341 | 837,341 | 1,004 | 924 | 147 | No breach |
+| 17726202 | 915001 | 104 | 153 | 637,595 | 436 | 480 | 52 | No breach |
+| **6f59c95c, after the last fixes** | 916001 | 77 | 119 | 394,351 | 333 | 372 | 52 | No breach |
+
+In 18 rounds a disk with lone writes was destroyed, and each loss was reported. Fifteen snapshots went that had been taken during a fault which removed a disk.
+
+### Aimed runs, between those commits
+
+| Promises | Run | Result |
+|---|---|---|
+| B14 to B20, G39, G49, O35, O60 | An exact model of the volume, its snapshots and its copies, with 16 to 400 MiB in volumes of up to 16 TiB. 440 steps and 2,004,005 writes: power losses, divergences, `promote`, `import` and `grow` under faults, and full, failed, new and restored disks | Held. One run ended early by the harness's fault: a power loss took its unsynced filler file |
+| G47, G61 | 325 lone starts, each with one damaged sector in `log`, `map`, `blocks` or a checkpoint | All started. 87 hits on data gave EIO there, and all else read right |
+| G62 | 55 starts on files of two moments | 45 were refused, and 10 counted as old disks |
+| G49, G63 | A volume that is larger than its disks | Snapshots went before a write failed, and overwrites went on after a trim |
+| O50 | 42 stores of 0.1.0 and e75a101d, also diverged, cut off or on a full disk, with 62 power losses in first starts | Held |
+| B8, B17, G20 | 38 meetings with 25,000 marks, at 2 to 50 Mbit/s. The node that was behind made 23,174 writes and 79,992 reads | No write was lost. Old reads came only with a cut or a dead source, or from clients that began before the link was up |
+| O35 | A sale before or during a second import, in 18 orders | Each was in a copy on both nodes |
+| O36 | The runbook as written, 10 times for SQLite on ext4 or XFS, and once for PostgreSQL | Every missing row was listed |
+| | About 50 bad names, sizes and images | Each was refused with its cause, and left the volume as it was |
+
+### Findings
+
+| At c2bd10ed or c3e2e918 | Now |
+|---|---|
+| `export --since` to a pipe called a backing file that it could not see raw, though that was an increment. `qemu-img` then restored a wrong image in silence | Refused; seen at b72cc332 |
+| With weekdays for names, `--overwrite` on the ninth day replaced a file in its own chain, and the week's backups could not be restored | Refused; seen at b72cc332 |
+| `diff --files` missed a write to inline data, or a punched hole, in a file that the other side had removed or replaced | Fixed; seen at b72cc332 |
+| `diff --files` omits a removal if the other side removed or replaced that file too. If the other side renamed it, the removal has the new name | Open at 17726202 and b72cc332 |
+| After a new data disk, that node's audit log repeats each `settle` and each living snapshot, with the new time | Open; the `settle` was seen at 6f59c95c |
+| `empty` was refused on a full node whose peer held only 6 MiB, and the pair stayed apart. The node had a write in flight when it filled, which the peer may have lacked. The refusal does not say which condition failed | Not explained. In 44 more tries it was refused once, when the peer's data nearly filled the disk |
+| A node kept 106 MiB, where its peer kept 45, 75 s after all was released and trimmed | Not seen in six more tries |
+
+Not checked: time limits, memory, more than 400 MiB of data, the service, the fleet, `resize2fs` under a mount, and stores on XFS or btrfs.
+This harness cuts the power by shutting ext4 down, which neither tears nor reorders direct writes. The brief drill passed at 17726202 with seed 915011: 41 rounds, 190,293 acknowledged writes and 46 power losses.
+
+The rest of this file is about earlier code.
+
 ## Since 218fb709
 
 A checker who wrote none of the code ran [the harness below](#since-010) again, against the same promises, and added runs for what is new. The machine was overloaded, so no time limit was judged.
