@@ -21,4 +21,4 @@ The original stories `swarm-4112044` and `swarm-4065455` pass. Without the fix t
 
 ## Cost
 
-New fields in the hello. If the other side wrote too, a restored disk's writes in flight need an operator's `resolve`, and the restored node serves nothing until then. The drill's `split-backup` allows for that ([R9](R09-reused-write-numbers.md#changed-tests)).
+New fields in the hello. If the other side wrote too, a restored disk's writes in flight need an operator's `resolve`, and the restored node serves nothing until then. The drill's `split-backup` allows for that ([R9](R09-reused-write-numbers.md)).

@@ -26,6 +26,11 @@ fn data_disks_fstab_line() -> String {
 }
 
 #[test]
+fn every_link_in_the_documents_leads_somewhere_and_every_cited_test_exists() {
+    tool(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-documents"), &[]);
+}
+
+#[test]
 fn the_readmes_example_opens_the_volume_to_no_other_user() {
     let scratch = TempDir::with_prefix("twinvol-readme-").unwrap();
     let dir = scratch.path().join("depot");
