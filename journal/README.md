@@ -1,18 +1,138 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
-Each is as of when it was written, so the older ones describe the first design, which ended at 3511fa8. Present figures are in [docs/benchmark.md](../docs/benchmark.md) and [docs/storm.md](../docs/storm.md).
+There is one file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Each is as of when it was
+written. The "first design" ended at 3511fa8, and release 0.1.0 is 74529b7. Present figures are in [the benchmark](../docs/benchmark.md) and
+[the storm](../docs/storm.md). The bugs have [an index of their own](bugs/README.md).
 
-| | |
-|---|---|
-| The bugs | [One file for each, with an index](bugs/README.md) |
-| The code | [layout](layout.md), [memo-crate](memo-crate.md) |
-| The protocol | [five-rules](five-rules.md), [who-may-write](who-may-write.md), [fetch-then-switch](fetch-then-switch.md), [core-protocol](core-protocol.md), [link](link.md), [second-path](second-path.md), [short-timer](short-timer.md), [small-packets](small-packets.md), [last-disk](last-disk.md), [tagged-fields](tagged-fields.md), [link-timeout](link-timeout.md), [impatience](impatience.md), [restored-disks](restored-disks.md), [possible-losses](possible-losses.md), [merging-by-itself](merging-by-itself.md) |
-| The store | [store-layout](store-layout.md), [store-format](store-format.md), [large-maps](large-maps.md), [map-seam](map-seam.md), [paged-store](paged-store.md), [lived-in](lived-in.md), [conversion](conversion.md), [comparing](comparing.md), [parked-sets](parked-sets.md), [long-meeting](long-meeting.md), [smaller-sets](smaller-sets.md), [disk-engines](disk-engines.md), [device-queue](device-queue.md), [full-disk](full-disk.md), [vouching](vouching.md) |
-| Speed | [baseline](baseline.md), [load-generator](load-generator.md), [write-path](write-path.md), [durability](durability.md), [carried-commits](carried-commits.md), [leased-stamp](leased-stamp.md), [resync-order](resync-order.md), [resync-rates](resync-rates.md), [resync-pacing](resync-pacing.md), [ceiling](ceiling.md), [short-turns](short-turns.md), [short-path](short-path.md), [lone-write](lone-write.md), [timing-switches](timing-switches.md) |
-| Many pairs | [storm](storm.md), [sharing](sharing.md), [cheap-nodes](cheap-nodes.md), [fleet](fleet.md) |
-| Clients | [one-writer](one-writer.md), [nbd-protocol](nbd-protocol.md), [client-bounds](client-bounds.md), [late-writes](late-writes.md), [memo-file](memo-file.md) |
-| Operators | [deciding](deciding.md), [service](service.md), [backups](backups.md), [snapshots](snapshots.md), [import](import.md), [auditor](auditor.md), [growing](growing.md), [audit-log](audit-log.md), [monitoring](monitoring.md), [log-backlog](log-backlog.md), [admin-api](admin-api.md), [pages](pages.md), [key-check](key-check.md), [key-proof](key-proof.md), [joining-and-keys](joining-and-keys.md), [packaging](packaging.md) |
-| Testing | [simulator](simulator.md), [swarm](swarm.md), [simulating-the-hold](simulating-the-hold.md), [simulating-the-memo](simulating-the-memo.md), [two-way-debts](two-way-debts.md), [test-rig](test-rig.md), [fuzzing](fuzzing.md), [planted-bugs](planted-bugs.md) |
-| What the tests found | [incidents-at-3511fa8](incidents-at-3511fa8.md), [edges-at-2b84136](edges-at-2b84136.md), [bugs-found](bugs-found.md), [promise-check](promise-check.md), [database-drill](database-drill.md), [drill-scenarios](drill-scenarios.md) |
-| Tests that were replaced | [changed-tests](changed-tests.md), [changed-tests-round-2](changed-tests-round-2.md), [changed-tests-round-3](changed-tests-round-3.md), [changed-tests-round-3-sim](changed-tests-round-3-sim.md), [changed-tests-round-3-oracle](changed-tests-round-3-oracle.md), [changed-tests-round-3-drills](changed-tests-round-3-drills.md), [changed-tests-round-3-check](changed-tests-round-3-check.md), [changed-tests-round-4](changed-tests-round-4.md), [changed-tests-round-6](changed-tests-round-6.md), [changed-tests-round-6-speed](changed-tests-round-6-speed.md), [changed-tests-round-7](changed-tests-round-7.md) |
+To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md), [who-may-write](who-may-write.md), [five-rules](five-rules.md),
+[carried-commits](carried-commits.md) and [paged-store](paged-store.md).
+
+## The protocol
+
+- [fetch-then-switch](fetch-then-switch.md): a node fetches into a replica and then switches in one step, in place of the first design, which could go back.
+- [who-may-write](who-may-write.md): a volume with a file system has one holder, and a node says whether it may be behind.
+- [five-rules](five-rules.md): five more rules, among them a memo apart from the data disk, mend the edges of that design.
+- [possible-losses](possible-losses.md): every server that comes back new or restored is reported, with an alarm of its own.
+- [impatience](impatience.md): the only writer grants short leases and leaves early, so a cut costs 38 ms in place of 737.
+- [link-timeout](link-timeout.md): 700 ms stays. For the only writer, it is superseded by impatience.
+- [last-disk](last-disk.md): a request with no other disk waits 120 s for a hung one.
+- [merging-by-itself](merging-by-itself.md): what it took for `auto_merge` to need no operator through forty flaps, in the first design.
+- [rules-in-detail](rules-in-detail.md): every threshold of the guarantees, and the argument that each limit is unavoidable.
+- [core-protocol](core-protocol.md): a write in flight at a cut is applied again. The rest is superseded by fetch-then-switch.
+- [restored-disks](restored-disks.md): the first design's last two ways to overwrite a write after a restore. Superseded by fetch-then-switch and five-rules.
+
+## The link
+
+- [link](link.md): both nodes dial, and agree on one connection once the other has said that it is ready.
+- [second-path](second-path.md): the link's bytes are numbered, and sent again on another connection after 5 ms.
+- [short-timer](short-timer.md): TCP repeats a packet after 5 ms, and bare connections keep its back-off from turning a blip into a split.
+- [small-packets](small-packets.md): after a stalled handshake, a node dials again with small packets.
+- [tagged-fields](tagged-fields.md): messages have tagged fields and the protocol is negotiated, so an upgrade need not stop the mirror.
+
+## The store
+
+- [paged-store](paged-store.md): the map is on disk behind a long log, and a sweep keeps the volume in order.
+- [map-seam](map-seam.md): a lookup may answer "later", and its caller asks again.
+- [comparing](comparing.md): whole versions are compared by `mirror`, in steps, with no map in memory.
+- [conversion](conversion.md): an older store gets its map written at the first start, and no data moves.
+- [lived-in](lived-in.md): how a full, aged 4 TiB is forged and measured.
+- [parked-sets](parked-sets.md): a whole copy's set of changed blocks is kept on disk.
+- [smaller-sets](smaller-sets.md): nearly equal sets share their chunks, which saves memory and slows unions.
+- [full-disk](full-disk.md): if a disk refuses even reserved space, the node holds the operation until there is room.
+- [vouching](vouching.md): in a lull, both superblocks vouch for the last commit, so damage to it does not pass for a torn write.
+- [store-layout](store-layout.md): a mapped store beats a journal because it makes copies cheap. Its layout is superseded by paged-store.
+- [store-format](store-format.md): a short log, a journal and rare checkpoints. Largely superseded by paged-store.
+- [large-maps](large-maps.md): the cost of a map in memory at 4 TiB. Superseded by paged-store.
+
+## The write path
+
+- [carried-commits](carried-commits.md): the memo carries a small commit, so a write waits for one sync.
+- [leased-stamp](leased-stamp.md): a burst of writes does not wait for the memo's stamp. The first attempt weakened a promise, and was taken out.
+- [durability](durability.md): one type says when a write may be answered.
+- [short-path](short-path.md): fewer threads wake for a write, polling is limited, and long writes are done in pieces.
+- [lone-write](lone-write.md): where one write's time goes, and what polling gains and costs.
+- [write-path](write-path.md): the first tuning of threads and batches. Superseded by short-path and carried-commits.
+- [disk-engines](disk-engines.md), [device-queue](device-queue.md): two ways to keep the event loop from sleeping in io_uring. Superseded by the worker threads of short-path.
+
+## Resyncs, and many pairs
+
+- [resync-rates](resync-rates.md): how near a resync comes to what its disks can copy, and what limits it.
+- [resync-pacing](resync-pacing.md): a resync speeds up until the clients' writes slow down.
+- [long-meeting](long-meeting.md): a feed takes the follower's writes while the marks still cross, so no client waits for those.
+- [sharing](sharing.md): a machine's resyncs share one budget, and also yield to a queue on the link.
+- [short-turns](short-turns.md): of several attempts on the tail beside a resync, only looking at the disk more often was kept.
+- [ceiling](ceiling.md): three cures for a pace that sticks were tried, and none was kept.
+- [cheap-nodes](cheap-nodes.md): an idle node gives its memory back, and a flap costs less.
+- [storm](storm.md): each node's part in the storm follows from the seed and the clock, on one machine or on many.
+- [resync-order](resync-order.md): sending by slot was a little faster than by block. Superseded: the paged store sends by block.
+
+## Clients
+
+- [nbd-protocol](nbd-protocol.md): NBD is a state machine of our own, with no I/O.
+- [one-writer](one-writer.md): a node tells programs apart by their forks, and refuses a second writer.
+- [late-writes](late-writes.md): a write is dated by when its socket was last empty, so an abandoned one never lands on a newer.
+- [client-bounds](client-bounds.md): a client may take 64 MiB, and all together 256.
+- [memo-file](memo-file.md): the memo has two slots, so a torn save leaves the last. Its rule for when a write waits is superseded by carried-commits.
+
+## Operators
+
+- [service](service.md): twinvol itself mounts, starts and takes over, with a small runner as root.
+- [backups](backups.md): the nodes agree beforehand whose backups go on in a cut, and each connection to `NAME@now` has its own moment.
+- [snapshots](snapshots.md): a snapshot is a third kind of copy, and is taken in the feed.
+- [import](import.md): an import fills a separate version, and switches to it.
+- [growing](growing.md): the size only rises, and two disks take the larger.
+- [auditor](auditor.md): `mount`, `diff --files` and `settle` replace 27 commands.
+- [deciding](deciding.md): `diff` shows times and partitions, since nobody can choose from byte offsets.
+- [audit-log](audit-log.md): entries pass through an outbox in the store, so a decision and its entry are one commit.
+- [monitoring](monitoring.md): one list of findings feeds the status, health, events and metrics.
+- [log-backlog](log-backlog.md): the daemon's log lines wait in a backlog, so a stuck reader stalls no write.
+- [fleet](fleet.md): a thread for each node and one deadline ask 1,000 nodes in under 2 s.
+- [admin-api](admin-api.md): the admin API is the control protocol over TLS, with pinned keys.
+- [pages](pages.md): the server draws the web pages.
+- [joining-and-keys](joining-and-keys.md): a token may only introduce a key, and an old key signs its successor.
+- [key-check](key-check.md): a new key is tried on the peer before it is used.
+- [key-proof](key-proof.md): the new key is then proved on the live link, which therefore stays up.
+- [packaging](packaging.md): `init` and `serve`, run as root, become the directory's owner. Its mount by `/etc/fstab` is superseded by service.
+
+## The code
+
+- [layout](layout.md): crates where the compiler should keep the order, and folders elsewhere.
+- [memo-crate](memo-crate.md): the memo and the losses are a crate that cannot see the store.
+
+## Testing and measuring
+
+- [simulator](simulator.md): the oracle judges from outside, since one that was told the nodes' state grew an excuse for every exception.
+- [swarm](swarm.md): schedules strike into recoveries, and a failure shrinks to a story.
+- [simulating-the-hold](simulating-the-hold.md): schedules have exclusive volumes, and clients that vanish and return.
+- [simulating-the-memo](simulating-the-memo.md): the memo's real file runs on a second simulated disk.
+- [lucky-seeds](lucky-seeds.md): 17 incidents failed with other seeds, and none of those lost a write.
+- [test-rig](test-rig.md): real daemons run in namespaces without names, so a killed test leaves nothing behind.
+- [database-drill](database-drill.md): real databases show the sales that can be lost while every block is right.
+- [drill-scenarios](drill-scenarios.md): nineteen scenarios for the bugs that the drill had missed.
+- [fuzzing](fuzzing.md): the fuzzers get past the checksums, to reach each parser.
+- [planted-bugs](planted-bugs.md): bugs are planted to show that the checks can fail.
+- [scenarios](scenarios.md): which test held each fault of the earlier designs and of other systems.
+- [load-generator](load-generator.md): the benchmark has its own generator, since fio leaves the backlog out of its latency.
+- [timing-switches](timing-switches.md): a switch is timed at full size on forged marks.
+- [baseline](baseline.md): the figures of the first working code.
+- [two-way-debts](two-way-debts.md): schedules for a rare state of the first design. Superseded by fetch-then-switch.
+
+## What the checks found
+
+- [promise-check](promise-check.md): the results of each independent check of the promises.
+- [promises-as-drawn](promises-as-drawn.md): each promise's first wording, and what its fixes cost. Superseded by [the present list](../docs/promises.md).
+- [incidents-at-3511fa8](incidents-at-3511fa8.md): the faults that ended the first design.
+- [edges-at-2b84136](edges-at-2b84136.md): the faults that led to the five rules.
+- [bugs-found](bugs-found.md): the earliest bugs. Later ones are in [bugs/](bugs/README.md).
+
+## Reviews of replaced tests
+
+A fault test may be replaced only by one as strict. Each review says which replacements were sound, and which it mended.
+
+- [changed-tests](changed-tests.md): in the first design.
+- [changed-tests-round-2](changed-tests-round-2.md): with the second design.
+- [changed-tests-round-3-check](changed-tests-round-3-check.md): with the five rules, as listed for [the incidents](changed-tests-round-3.md), [the simulator](changed-tests-round-3-sim.md), [the oracle](changed-tests-round-3-oracle.md) and [the drills](changed-tests-round-3-drills.md).
+- [changed-tests-round-4](changed-tests-round-4.md): after 72656f3. No change hid a bug.
+- [changed-tests-round-5](changed-tests-round-5.md): after 4758c70. Four had become weaker, and were mended.
+- [changed-tests-round-6](changed-tests-round-6.md), [changed-tests-round-6-speed](changed-tests-round-6-speed.md): after release 0.1.0, and with the shorter write path, which left some weaker.
+- [changed-tests-round-7](changed-tests-round-7.md): with the paged store, which left some weaker.

@@ -41,7 +41,7 @@ By then no meeting had outlasted the link timeout, where about 200 had on fd06d4
 ## `trickle` still fails at times
 
 One seller on a link of 100 or 150 kB/s made 24 and 36 sales a second in the two runs that failed, and the pair said `connected` nearly throughout. The other five needed most of their minute. Nothing was lost.
-The likely reason is that [the rule](../docs/guarantees.md#a-slow-link-or-peer) lets a peer add 20 ms and ten local commits to each write, which on the drill's disk is about what this link takes.
+The likely reason is that [the rule](rules-in-detail.md#a-slow-link-or-peer) lets a peer add 20 ms and ten local commits to each write, which on the drill's disk is about what this link takes.
 The scenario's bar is in no document. It stands for "a pair that is worse than a cut one goes on alone", and was left as it is, so a full drill often fails on it.
 
 ## Not done

@@ -1,5 +1,7 @@
 # Scenarios and the tests that hold them
 
+The tests' names are as of 310ae4ea. [The promises](../docs/promises.md) give the present checks.
+
 Run a test by the start of its name: `cargo test --workspace NAME`. Those marked † use real processes
 (`testing/incidents`). Most of the others are simulated (`testing/sim/tests`), where the
 oracle checks every reply as well as what the test asserts; the rest are unit tests. *Drill N* is a
@@ -8,7 +10,7 @@ promise of [the drill](../testing/drill/PROMISES.md). *The search* is
 
 ## Faults that the first design had
 
-Each was reproduced at 3511fa8, and together they led to [fetch, then switch](../journal/fetch-then-switch.md).
+Each was reproduced at 3511fa8, and together they led to [fetch, then switch](fetch-then-switch.md).
 `f1` to `f8` are in `first_design.rs` and `lying_peer.rs`, under `testing/sim/tests/incidents`.
 
 | | What went wrong | Held by |
@@ -35,7 +37,7 @@ A model of the second design found five mistakes in its first draft. `m1` to `m5
 
 ## Faults at the edges of the second design
 
-Each was [reproduced at 2b84136](../journal/edges-at-2b84136.md), with each node's directory on one disk and its data on another.
+Each was [reproduced at 2b84136](edges-at-2b84136.md), with each node's directory on one disk and its data on another.
 
 | | What went wrong | Held by |
 |---|---|---|
@@ -226,4 +228,4 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | The unit outlives the data disk, and a planned move drops no file | The incidents in `guide.rs`† |
 | | The pages follow the state, and show markup as text | `a_nodes_page_follows`†; `the_fleets_page_needs_only`† |
 
-[promises.md](promises.md) gives the checks for each promise. `make planted` shows that these checks can fail: see [planted bugs](../journal/planted-bugs.md).
+[promises.md](../docs/promises.md) gives the checks for each promise. `make planted` shows that these checks can fail: see [planted bugs](planted-bugs.md).
