@@ -27,4 +27,3 @@ With `twinvol-bench snapshots`, in the dev profile, on a shared and busy machine
 ## Left
 
 - The seven planted bugs compile, but have not been run through `scripts/planted`.
-- After a new data disk, that node's audit log has each live snapshot's `take` a second time, with the time at which it came back.

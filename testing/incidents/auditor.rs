@@ -59,6 +59,8 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         assert_eq!(
             changes(&sides[0]),
             [
+                "*unnamed /",
+                "*unnamed /d/",
                 "added /d/blank",
                 "*written /d/gone",
                 "added /link",
@@ -72,14 +74,16 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         assert_eq!(
             changes(&sides[1]),
             [
+                "*unnamed /",
                 "added /\x1b[2J\n\u{fffd}",
+                "*unnamed /d/",
                 "removed /d/empty",
                 "*removed /d/gone",
                 "written /of-b",
                 "*written /sales"
             ]
         );
-        assert_eq!(sides[1]["files"][0]["path_hex"], "2f1b5b324a0aff");
+        assert_eq!(sides[1]["files"][1]["path_hex"], "2f1b5b324a0aff");
     }
     assert_mentions(&pair.a.run("diff", &["--files"]).ok(), r"added    /\u{1b}[2j\n\xff");
 
@@ -115,6 +119,31 @@ fn each_sides_files_in_ext4_are_named_and_can_be_read_beside_the_live_mount() {
 #[test]
 fn each_sides_files_in_xfs_are_named_and_can_be_read_beside_the_live_mount() {
     each_sides_files_are_named_and_can_be_read("mkfs.xfs");
+}
+
+#[test]
+fn a_removal_whose_name_neither_side_has_kept_is_shown_by_its_directory() {
+    let pair = depot().cuttable().size_bytes(64 * MIB).start();
+    let a = Live::new(&pair.a, Some("mkfs.ext4 -b 4096 -I 256"));
+    a.run("for d in both emptied one quiet replaced; do mkdir $d; echo base >$d/f; done; sleep 0.02; touch quiet/last");
+    pair.separate();
+    let b = Live::new(&pair.b, None);
+    a.run("rm both/f emptied/f one/f replaced/f");
+    b.run("rm -r both/f emptied; echo b >replaced/t; mv replaced/t replaced/f");
+    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "unnamed  /one/");
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+
+    let sides = &pair.a.run("diff", &["--files", "--json"]).json()["sides"];
+    assert_eq!(
+        changes(&sides[0]),
+        ["*unnamed /both/", "*unnamed /emptied/", "removed /one/f", "*unnamed /replaced/"]
+    );
+    assert_eq!(
+        changes(&sides[1]),
+        ["*unnamed /both/", "*removed /emptied/", "*unnamed /replaced/", "added /replaced/f"]
+    );
+    assert_mentions(&pair.b.run("diff", &["--files"]).ok(), "cannot be named");
 }
 
 fn diverge(pair: &Pair) {
@@ -169,6 +198,30 @@ fn a_copy_is_unsettled_and_outlasts_a_bulk_release_until_both_nodes_have_its_evi
         });
     }
     assert_eq!([condition(), release()], ["connected", "done"]);
+}
+
+#[test]
+fn a_new_data_disk_logs_no_snapshot_or_settlement_again() {
+    let pair = depot().cuttable().start();
+    diverge(&pair);
+    let (id, evidence) = (resolve_for_a(&pair), pair.scratch().join("missing.csv"));
+    let decide = |name: &str| {
+        fs::write(&evidence, name).unwrap();
+        pair.b.run("settle", &[&id, "--evidence", text(&evidence)]).ok();
+        pair.b.run("snapshot", &[name]).ok();
+    };
+    decide("mon");
+    pair.b.stop();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.b.start();
+    pair.wait_for("connected");
+    pair.b.wait_until("it has heard", PATIENCE, |it| it["copies"][0]["settled"].is_object());
+    decide("tue");
+
+    let log = pair.b.run("audit", &["--json"]).json();
+    let events = log["entries"].as_array().unwrap().iter().map(|it| &it["event"]);
+    let events = Vec::from_iter(events.filter(|&it| it == "settle" || it == "snapshot"));
+    assert_eq!(events, ["settle", "snapshot", "settle", "snapshot"]);
 }
 
 #[test]

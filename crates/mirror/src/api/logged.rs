@@ -1,20 +1,26 @@
-//! A node may be told of a resolve or release any number of times. Its log takes only the first.
+//! A node may be told of a decision any number of times, since its disk may be new or old. Its log takes only the first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::act::Act;
+use super::snapshot::SnapshotStep;
 
 /// The decisions in a log, as far as it has been read.
 #[derive(Clone, Debug, Default)]
 pub struct Logged {
     resolves: BTreeSet<u32>,
-    /// The copies that have been released since they were last listed.
+    /// The copies and snapshots that have been released since they were last listed.
     released: BTreeSet<String>,
+    /// The latest for each copy.
+    settlements: BTreeMap<String, Act>,
+    /// By their ids, the latest names of the snapshots that have not been released.
+    snapshots: BTreeMap<String, String>,
 }
 
 impl Logged {
     /// The names of the only events that count here.
-    pub const EVENTS: [&str; 4] = ["resolve", "release", "copy", "doubt_copy"];
+    pub const EVENTS: [&str; 6] =
+        ["resolve", "release", "copy", "doubt_copy", "settle", "snapshot"];
 
     /// Takes the log's next entry. False if that only repeats a decision.
     pub fn take(&mut self, act: &Act) -> bool {
@@ -26,6 +32,23 @@ impl Logged {
             }
             Act::OldRelease { copy, .. } => _ = self.released.insert(copy.clone()),
             Act::Copy { copy, .. } | Act::DoubtCopy { copy, .. } => _ = self.released.remove(copy),
+            Act::Settle { copy, .. } => {
+                return self.settlements.insert(copy.clone(), act.clone()).as_ref() != Some(act);
+            }
+            Act::Snapshot { step: SnapshotStep::Take, id, snapshot, .. } => {
+                self.released.remove(id);
+                return self.snapshots.insert(id.clone(), snapshot.clone()).is_none();
+            }
+            Act::Snapshot { step: SnapshotStep::Rename, id, snapshot, .. } => {
+                return self.snapshots.insert(id.clone(), snapshot.clone()).as_ref()
+                    != Some(snapshot);
+            }
+            // Who asked is forgotten once both disks have had it, so only a repeat lacks that.
+            Act::Snapshot { step: SnapshotStep::Release, id, asker, .. } => {
+                self.snapshots.remove(id);
+                return self.released.insert(id.clone()) || asker.is_some();
+            }
+            Act::Snapshot { step: SnapshotStep::Lose, id, .. } => _ = self.snapshots.remove(id),
             _ => {}
         }
         true

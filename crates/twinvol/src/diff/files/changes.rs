@@ -2,6 +2,7 @@
 //!
 //! The version from which both began is gone. The blocks that a side wrote say exactly whose data is new.
 //! For the rest, the two trees say what differs, and the inodes' times which side that was.
+//! A name that neither tree has any more shows only in its directory's times.
 
 use std::collections::HashMap;
 
@@ -18,6 +19,8 @@ pub(super) enum How {
     Written,
     /// Only its owner, mode, times or links.
     Touched,
+    /// Of a directory: this side may have removed or renamed files in it whose names no side has kept.
+    Unnamed,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -43,11 +46,14 @@ pub(super) fn alone(side @ Side { tree, since }: &Side) -> Vec<Change<'_>> {
     let is_late = |time| since.is_some_and(|since| time >= since);
     let how = |it: &Entry| match it {
         _ if is_late(it.inode.born) && !it.path.is_empty() => Some(How::Added),
+        _ if it.inode.is_directory => {
+            side.may_have_written_alone(it.inode.changed).then_some(How::Unnamed)
+        }
         _ if it.has_new_data => Some(How::Written),
         _ if it.may_have_new_data && side.may_have_written_alone(it.inode.modified) => {
             Some(How::Written)
         }
-        _ => (is_late(it.inode.changed) && !it.inode.is_directory).then_some(How::Touched),
+        _ => is_late(it.inode.changed).then_some(How::Touched),
     };
     tree.0.iter().filter_map(|it| Some(change(it, how(it)?))).collect()
 }
@@ -71,6 +77,7 @@ pub(super) fn between(sides: &[Side; 2]) -> [Vec<Change<'_>>; 2] {
             if let Some(twin) = theirs.same(entry).or_else(|| strays.get(&identity(entry)).copied())
             {
                 changes[side].extend(judge.of_shared(entry, twin));
+                changes[side].extend(judge.of_lost_names(entry, Some(twin)));
                 continue;
             }
             let namesake = theirs.tree.get(&entry.path);
@@ -79,6 +86,7 @@ pub(super) fn between(sides: &[Side; 2]) -> [Vec<Change<'_>>; 2] {
                 changes[side].push(change(entry, if replaces { How::Written } else { How::Added }));
             } else {
                 changes[side].extend(judge.of_survivor(entry));
+                changes[side].extend(judge.of_lost_names(entry, None));
                 changes[1 - side].extend(namesake.is_none().then(|| change(entry, How::Removed)));
             }
         }
@@ -162,6 +170,24 @@ impl<'a> Judge<'a> {
             || (ours.may_have_new_data && self.may_be_late(modified));
         let how = if is_written { How::Written } else { How::Touched };
         (!is_directory && (is_written || self.is_late(changed))).then(|| change(ours, how))
+    }
+
+    /// The other side's directory says which names ours began with, unless it is gone or has changed too.
+    fn of_lost_names(&self, ours: &'a Entry, theirs: Option<&Entry>) -> Option<Change<'a>> {
+        let is_no_witness = |theirs: &Entry| {
+            (theirs.inode != ours.inode || theirs.inode.changed > self.parted)
+                && self.turned().may_have_changed(theirs.inode)
+        };
+        (ours.inode.is_directory
+            && self.may_have_changed(ours.inode)
+            && theirs.is_none_or(is_no_witness))
+        .then(|| change(ours, How::Unnamed))
+    }
+
+    /// It errs towards yes, also if this side's clock is behind the other's.
+    fn may_have_changed(&self, Inode { changed, .. }: Inode) -> bool {
+        let is_slow = self.ours.since.is_some_and(|it| it + 1_000_000_000 <= self.parted);
+        self.ours.may_have_written_alone(changed) && (changed >= self.parted || is_slow)
     }
 
     /// Or else a directory above it has moved, or the other side has moved it.

@@ -170,18 +170,34 @@ fn print(output: &mut impl Write, sides: &[SideFiles]) -> io::Result<()> {
             "Separated: only this node's changes are known, and not what it removed, until the two have met."
         );
     }
+    let is_named = |it: &&ChangedFile| it.change != How::Unnamed;
+    let mut is_any_unnamed = false;
     for SideFiles { node, files } in sides {
-        let common = files.iter().filter(|it| it.both).count();
+        let named = files.iter().filter(is_named).count();
+        let common = files.iter().filter(is_named).filter(|it| it.both).count();
         let note = if common > 0 {
             format!(", and the other side {common} of them (*)")
         } else {
             String::new()
         };
-        writeln!(output, "{node} changed {} file(s){note}", files.len())?;
+        let has_unnamed = named < files.len();
+        let more =
+            if has_unnamed { "; it may have removed more, which cannot be named" } else { "" };
+        is_any_unnamed |= has_unnamed;
+        writeln!(output, "{node} changed {named} file(s){note}{more}")?;
         for ChangedFile { change, both, shown, .. } in files {
             let how = format!("{change:?}").to_lowercase();
             writeln!(output, "{} {how:<8} {shown}", if *both { '*' } else { ' ' })?;
         }
+    }
+    if is_any_unnamed && sides.len() == 2 {
+        writeln!(
+            output,
+            "\nunnamed: both sides changed that directory, so neither says which names it had. A file \
+             that one side\nremoved there is not listed if the other removed it too, shows only as \
+             added if the other replaced it,\nand has its new name if the other renamed it. A snapshot \
+             or a backup has the old names."
+        )?;
     }
     Ok(())
 }
