@@ -77,6 +77,8 @@ pub struct Disk<'a> {
     pub told: &'a Tip,
     /// Writes that the peer's volume is known to have had.
     pub seen_on_peer: &'a Tip,
+    /// The volume comes from a promotion, and the pair has not been level since.
+    pub is_promoted: bool,
 }
 
 /// What operators must hear of.

@@ -199,7 +199,8 @@ impl dyn Keeper {
         let had = Vec::from_iter(copies.chain(peer.replica).chain([peer.has_seen]));
         let noted = self.memo().copies.iter().flat_map(|it| &it.tip);
         let named = [&self.memo().watermark, &self.extent().tip, self.disk().seen_on_peer];
-        let knows = self.whole_versions().chain(noted).chain(named);
+        let replaced = self.disk().is_promoted.then_some(&self.memo().replaced.0);
+        let knows = self.whole_versions().chain(noted).chain(named).chain(replaced);
         let knows = knows.fold(Tip::default(), |all, it| all.union(it));
         let news = self.loss_news();
         let lost = news
@@ -246,6 +247,15 @@ impl dyn Keeper {
         // What a backup shows as in flight may have been acknowledged, and only the old watermark knew.
         self.set_watermark(self.tip().clone());
         assert!(!self.lacks_watermark(), "a volume that has been accepted is not outdated");
+    }
+
+    /// An operator is about to promote a version in place of the volume. The peer may have seen any
+    /// write of the volume here, and goes on saying so after the copy that has it is released.
+    pub fn replace_volume(&mut self) {
+        let (earlier, last_met) = &self.memo().replaced;
+        // Like that copy, it counts whenever the two last met.
+        let last_met = if earlier.is_empty() { u64::MAX } else { *last_met };
+        self.memo_mut().replaced = (self.bounded(&earlier.union(self.tip())), last_met);
     }
 
     /// Ends [`Self::is_restored`], and returns what that was.

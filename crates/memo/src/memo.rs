@@ -89,8 +89,8 @@ pub struct Memo {
     pub(crate) is_restored: bool,
     /// When an operator last accepted a backup.
     pub(crate) accepted_unix_seconds: u64,
-    /// The watermark that an `accept` has replaced, and [`Memo::peers_number`] as it was then. It shows that
-    /// this memo has known those writes, until the pair is level.
+    /// The watermark that an `accept` has replaced, with [`Memo::peers_number`] as it was then, or the volume
+    /// that a promotion has. It shows that this memo has known those writes, until the pair is level.
     pub(crate) replaced: (Tip, u64),
     /// No memo with a lower number is from after the pair was last level.
     pub(crate) level_number: u64,

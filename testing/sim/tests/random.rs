@@ -108,9 +108,7 @@ fn a_large_write_keeps_its_room_while_it_waits_for_the_map() {
     replay(8_000_830_002_027);
 }
 
-/// Open bug N371.
 #[test]
-#[should_panic = "reports a loss, but nobody replaced a disk"]
 fn promoting_snapshots_on_both_sides_raises_no_alarm() {
     replay(8_000_830_000_737);
 }

@@ -45,6 +45,7 @@ impl Keeper for Versions {
             base: &self.progress.base,
             told: &self.progress.told,
             seen_on_peer: self.seen_on_peer(),
+            is_promoted: self.is_promoted(),
         }
     }
 
