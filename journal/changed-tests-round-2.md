@@ -81,8 +81,8 @@ The old stories needed a volume that goes back, has holes or is forced. Each suc
 | `a_resolve_that_only_one_node_adopted`, `a_resolve_that_was_undone` | `a_winner_that_missed_the_decision`, `if_both_write_before_it_does` |
 | `an_old_disk_whose_adoption_is_undone` | `a_disk_that_a_meeting_showed_to_be_old` |
 | `a_target_that_nobody_used`, `a_write_on_that_image_forks` | `a_cut_in_a_resync_leaves`, `a_write_on_that_volume` |
-| `a_target_that_a_client_has_used`, `a_request_for_a_missing_block_waits` | `f5`, `a_connection_that_has_read_newer_data`, `so_does_one_that_asks_for_nothing` |
-| `reading_what_the_image_also_holds` | `one_that_has_read_only_what_the_volume_also_holds` |
+| `a_target_that_a_client_has_used`, `a_request_for_a_missing_block_waits` | `f5`, `a_connection_that_has_read_newer_data`, `a_connection_that_asks_for_nothing_until_the_link_is_back_stays_open` |
+| `reading_what_the_image_also_holds` | `a_connection_that_has_read_only_what_the_volume_also_holds_stays_open` |
 | `a_missing_block_is_fetched`, `a_fetch_can_overtake` | `nobody_reads_old_data`, `a_partial_write_lands`, `a_read_through_the_peer_can_overtake` |
 | `a_block_that_was_only_in_flight_comes_from_the_longer_log` | `a_write_that_only_one_disk_had` |
 | `a_node_in_the_middle_of_a_merge` | `resolve_waits_until_both_versions_are_whole`, `a_merge_and_both_its_switches` |
@@ -92,8 +92,8 @@ The old stories needed a volume that goes back, has holes or is forced. Each suc
 | `a_merge_with_an_old_disk_keeps_a_trim` | `an_old_disk_that_wins_leaves_a_trim`: the merge is refused, and the trim is in the copy |
 | `a_rollback_that_passes_for_a_crash` and its three variants | The sales must be in an ordinary copy or the volume, on both nodes, where a doubt copy on one would do |
 | `a_last_sale_stays_in_the_volume` | `the_last_sales_stay_in_the_volume`: both do, and the pair is diverged |
-| `a_writer_that_keeps_crashing`, `a_fork_that_gives_up_only_blocks_in_flight` | All 16 lost writes are kept, where 8 were. The second is `so_does_one_that_meets_its_peer_and_is_cut_off`, and demands a copy |
-| `a_revert_keeps_a_copy`, `a_revert_of_many_lone_writes` | `a_replica_is_kept_even_if`, `such_a_copy_counts_only` |
+| `a_writer_that_keeps_crashing`, `a_fork_that_gives_up_only_blocks_in_flight` | All 16 lost writes are kept, where 8 were. The second is `a_crashed_writer_that_is_cut_off_before_its_lost_write_comes_back_needs_no_operator`, and demands a copy |
+| `a_revert_keeps_a_copy`, `a_revert_of_many_lone_writes` | `a_replica_is_kept_even_if`, `a_crashed_writers_copy_counts_only_the_blocks_that_were_in_flight` |
 | `an_operator_can_revert`, `a_revert_that_was_answered`, `a_revert_on_a_hung_disk`, `a_revert_is_in_the_outbox` | `a_partial_replica_is_promoted`, `a_promote_on_a_hung_disk`, `a_promote_is_in_the_outbox` |
 | `a_revert_past_the_nodes_own_sale` (two tests) | `if_its_source_comes_back_after_all` |
 | `an_unanswered_trim`, `a_trim_that_revert_undid` | `an_unanswered_trim_in_the_replica`, `a_trim_of_a_block_that_had_not_arrived` |

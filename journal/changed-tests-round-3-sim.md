@@ -7,8 +7,8 @@ No seed or time limit was changed. Where a test's story was changed, the table s
 
 | Test | Change | Why |
 |---|---|---|
-| `a_rollback_that_passes_for_a_crash`; `so_does_one_that_meets_its_peer_and_writes_alone`; `a_partial_write_before_the_switch`; both `and_one_that`; `a_replica_is_kept_even_if`; `f3` | They demanded the hidden sale in an ordinary copy on both nodes. They now demand that, or that it can be read from a copy of writes in flight on the node that had it, after the same restarts and crashes | Rule 3, and its stated price: a rollback that hides only the last milliseconds passes for a crash. The sale is then on one disk |
-| `m5_a_write_that_a_restarted_node_lacks`; `a_writer_that_keeps_crashing`; `so_does_one_that_meets_its_peer_and_is_cut_off`; `such_a_copy_counts_only` | The same unanswered writes must be read from copies of writes in flight on the peer. The first two also demand that there is no ordinary copy | Rule 3 |
+| `a_rollback_that_passes_for_a_crash`; `a_rolled_back_node_that_meets_its_peer_and_then_writes_alone_loses_no_sale`; `a_partial_write_before_the_switch`; both `and_one_that`; `a_replica_is_kept_even_if`; `f3` | They demanded the hidden sale in an ordinary copy on both nodes. They now demand that, or that it can be read from a copy of writes in flight on the node that had it, after the same restarts and crashes | Rule 3, and its stated price: a rollback that hides only the last milliseconds passes for a crash. The sale is then on one disk |
+| `m5_a_write_that_a_restarted_node_lacks`; `a_writer_that_keeps_crashing`; `a_crashed_writer_that_is_cut_off_before_its_lost_write_comes_back_needs_no_operator`; `a_crashed_writers_copy_counts_only_the_blocks_that_were_in_flight` | The same unanswered writes must be read from copies of writes in flight on the peer. The first two also demand that there is no ordinary copy | Rule 3 |
 | `the_replication_of_a_copy_that_a_switch_made`, now `a_switch_that_sets_a_write_in_flight_aside` | At every step, the volume is the old one and there is no copy, or it is the new one and there is. The copy must have the write | Rule 3: that copy has only those blocks, and does not cross the link. `the_filling_of_a_new_disk` still breaks the replication of a copy at every step |
 | `a_copy_that_has_not_arrived_is_never_promoted` | The copy is made by `promote` on the other node, and no longer by a crash | Rule 3: a crash makes no ordinary copy |
 | `a_doubt_copy_expires`; `an_ordinary_copy_never_expires` | One test, `a_doubt_copy_never_expires`, demands that the writes of both stories are still there after the same time and a power loss | Rule 3: nothing expires |
@@ -16,7 +16,7 @@ No seed or time limit was changed. Where a test's story was changed, the table s
 | `a_hold_outlasts_a_power_loss`, now `a_remote_hold_outlasts`; `an_evicted_client_may_reconnect`; `a_restart_does_not_give_the_hold_back` | Their clients are remote. `a_local_hold_or_fence` is new, and has local ones | Rule 2: a local client's hold or fence ends with the boot |
 | `a_restart_does_not_give_the_hold_back` | Its `--unfence`, at a moment when nobody is fenced, is carried out and no longer refused | Rule 1: the memo goes on while the disk is out |
 | `a_merge_that_is_cut_short_does_not_reach` | After the kill, the winner's holder must be fenced. The old demand, that it keeps its volume, is now made after a cut | Rule 2: a holder with no connection pins no switch |
-| `but_another_empty_disk_is_until_it_is_accepted`, now `but_a_new_machine` | The memo goes with the second disk. With the memo kept, `nor_is_another_empty_disk` demands that there is no loss | Rule 1: the memo shows that the node wrote nothing |
+| `but_another_empty_disk_is_until_it_is_accepted`, now `a_new_machine_is_a_possible_loss_until_it_is_accepted` | The memo goes with the second disk. With the memo kept, `a_second_empty_disk_is_no_loss_if_its_node_remembers_that_it_wrote_nothing` demands that there is no loss | Rule 1: the memo shows that the node wrote nothing |
 | `a_disk_that_fills_once_both_versions_are_whole` | It runs twice. With the sales that fit, `resolve` must work at once. With sales until one fails, it must be refused, and work once there is room. Both volumes are compared as before | Rule 5: the replica goes before a sale fails |
 
 ## The test leaned on something that it does not guard

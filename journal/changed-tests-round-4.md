@@ -37,7 +37,7 @@ The exact bound is held by the incidents in `history.rs` and by a unit test. Tha
 
 ## The planted bugs
 
-N96's early refusal masked `empty-without-proof` in `nor_one_that_holds_a_copy`. `a_volume_is_not_emptied_under_a_doubt_copy_that_is_half_fetched` reaches the check behind it, and fails without that.
+N96's early refusal masked `empty-without-proof` in `a_volume_that_holds_a_copy_cannot_be_emptied`. `a_volume_is_not_emptied_under_a_doubt_copy_that_is_half_fetched` reaches the check behind it, and fails without that.
 
 The list was run at 14a9e86, each bug until its first finding, and 86 of the 88 were caught. The one above was not, nor was `guest-does-not-wait` by the quick incidents, the stories or 2,400 seeds.
 `loss-not-in-the-memo` was caught only by seed 71 of `--switches`. These two now have incidents in `narrow.rs` that fail with them.

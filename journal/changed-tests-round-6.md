@@ -23,7 +23,7 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 | ccf5c4d3, steps | Sound. It gives the tests their old reach back |
 | 43ed6709, a failed write does not land | Sound. In the old form's divergence that write could be read, and was its side's only one |
 | a8c742a4, more blocks | Sound. With six seeds, the old form failed four times in its setup, and passed twice |
-| 00ce8400, a73551f1, possible losses | Sound for W3. In `but_a_new_machine_is_until_it_is_accepted` a loss has become a possible one, which is critical too but stops no backup |
+| 00ce8400, a73551f1, possible losses | Sound for W3. In `a_new_machine_is_a_possible_loss_until_it_is_accepted` a loss has become a possible one, which is critical too but stops no backup |
 | 4f49c3d4, the mount by hand | As strict for the service. The runbook's `umount && nbd-client -d` has no test now |
 | 72368fec, the service's judge | Sound, though it now takes the node's word that neither wrote |
 | fc5efb39, one login | The same faults and checks, in two scenarios |

@@ -562,7 +562,7 @@ operations in each lull, so most seeds take another course than before.
 **Second reader:**
 - **The rule: agreed.** With that change alone on 97396ec, both seeds pass to their end. Six mistakes were then planted there, each for 30,000 seeds with `--restores`. The very same seeds
   fail under both rules: no doubt copy after such a fork (12), no copy of the acknowledged writes that a fork drops (33), those writes as mere doubt (159), no doubt of what
-  had arrived (1), and a target that does not know it is behind lone writes (238) or an old disk (213). `and_one_that_meets_its_peer_once_more` now tells the story, and fails under the old rule.
+  had arrived (1), and a target that does not know it is behind lone writes (238) or an old disk (213). `a_rolled_back_node_that_meets_its_peer_once_more_before_it_writes_loses_no_sale` now tells the story, and fails under the old rule.
 - **The excuses: agreed,** but `made_old` was also a check, that such a disk never serves its image. The oracle now demands more: no disk is found old unless one was put in.
 - **The trim's incidents: agreed.** Both fail without the fix, and they demand the sale where the old one allowed its loss. The fix itself was incomplete and slow, and is replaced ([bugs-found.md](bugs-found.md)).
 - **The other two: agreed.** As they were, one fails in its set-up (2 blocks missing, not 3) and the other stops at a divergence, with nothing lost. Both now reach their story by design.

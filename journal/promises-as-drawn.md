@@ -20,7 +20,7 @@ A write is *acknowledged* once its NBD reply says success. *Lost* means in neith
 |---|---|---|---|---|
 | B1 | Through a link failure the volume stays writable on both servers, wherever the cut falls. | **Open:** a node leaves a link or a peer that is slow, but a link that loses packets, or is narrow one way and busy the other, can still slow sales while both nodes write ([H3](bugs/H03-a-slow-peer-holds-sales.md)) | Opening sentence; "cannot stop selling" | 10, 11, D8. `a_silent_cut_does_not_stop_sales`†; `a_cut_in_one_direction`†; `one_read_on_the_target_before_the_cut`†; `a_node_restarts_and_sells_while_its_address`†; `a_node_goes_on_alone_beside_a_narrow_link` |
 | B2 | A split is detected, and each node says so. | | Opening sentence | 17, 26, 27 |
-| B3 | Reconciliation never silently discards anything that either side wrote: each acknowledged write ends in the volume or a listed copy, or its loss is reported. | See X1, X3, X5 and X9. | Opening sentence | 12, 22, 33 to 35, 43, 49 to 51, D1, D10. `every_ticket_sold_on_either_side`†; `a_loss_is_reported_however`; `as_many_sales_outlast_a_restart`; `so_do_schedules_full_of_restores` |
+| B3 | Reconciliation never silently discards anything that either side wrote: each acknowledged write ends in the volume or a listed copy, or its loss is reported. | See X1, X3, X5 and X9. | Opening sentence | 12, 22, 33 to 35, 43, 49 to 51, D1, D10. `every_ticket_sold_on_either_side`†; `a_loss_is_reported_however`; `as_many_sales_outlast_a_restart`; `schedules_full_of_restores_keep_every_promise` |
 | B4 | No sale is ever missing because a resync went the wrong way. | | "An auditor must never find..." | 12, 19, 34, D2 |
 | B5 | Each node keeps a history of generations and a persistent record of changed blocks, and these alone, with no quorum or witness, decide who is ahead or whether both wrote. | | Design paragraph | 13, 16, 17, 19 |
 | B6 | A pair mirrors a 4 TB volume at 15,000 writes of 4 KB a second. | Each batch of replies waits for a sync of the memo too. [benchmark.md](../docs/benchmark.md) has the figures | The user | No test. `make bench` measures it |
@@ -68,20 +68,20 @@ A write is *acknowledged* once its NBD reply says success. *Lost* means in neith
 | G19 | A node that starts or wakes holds requests for up to 2 s, and answers with the newest data if it finds its peer, and otherwise as `separated`. | **Stronger:** a suspend counts as a pause ([L13](bugs/L13-suspend.md)). | Promise 5 | 9, 26 |
 | G20 | With the link up, clients of a node that is behind or empty never read old data, and their writes go to both disks. | **Cost:** reads wait while the nodes meet ([N103](bugs/N103-an-old-read-in-a-meeting.md)) | A node that is behind | 39, 40 |
 | G21 | If cut before the switch, that node serves its old volume with its own clients' writes, and says that it is behind. | | A node that is behind | 8 |
-| G22 | No connection sees an acknowledged write go away, and a node closes all its connections when writes that its clients were told of are lost. | **Stronger:** a connection that has read a write in flight is closed if that write must leave the volume ([R10](bugs/R10-wrong-answers-after-a-restore.md)). **Cost:** after an ordinary crash, that closes a connection which had seen no sale go | A node that is behind | 38, without restores. `a_connection_that_has_read_newer_data`; `a_connection_that_has_read_such_a_write`; `so_do_schedules_full_of_restores` |
+| G22 | No connection sees an acknowledged write go away, and a node closes all its connections when writes that its clients were told of are lost. | **Stronger:** a connection that has read a write in flight is closed if that write must leave the volume ([R10](bugs/R10-wrong-answers-after-a-restore.md)). **Cost:** after an ordinary crash, that closes a connection which had seen no sale go | A node that is behind | 38, without restores. `a_connection_that_has_read_newer_data`; `a_connection_that_has_read_such_a_write`; `schedules_full_of_restores_keep_every_promise` |
 | G23 | A volume is exclusive from the moment that it holds a single-host file system, a partition table, LVM or LUKS. | That is so too on a new server that gets its disk ([N127](bugs/N127-a-volume-on-rebuilt-servers-is-shared.md)) | Who may write | D5, for ext4. `xfs_makes_the_volume`†; `btrfs_makes_the_volume`†; `fat_makes_the_volume`†; `a_gpt_makes_the_volume`†; `an_mbr_makes_the_volume`†; `lvm_makes_the_volume`†; `luks_makes_the_volume`† |
 | G24 | While linked and not diverged, only one node has holders; the other refuses an opening within 10 s, with the reason. Separated or diverged, both take holders. | | Who may write | D5, D8, D15 |
 | G25 | `NAME.ro` always opens and cannot write, and neither it nor listing takes the hold. | | Who may write | D5. `the_read_only_export_always_opens`†; `listing_and_asking_about_exports`† |
 | G26 | A node that is behind gets the hold only once level, if linked; one whose disk is out, empty or outdated gets it and serves through its peer. | | Who may write | D8, D15 |
 | G27 | The hold outlasts a restart and a new data disk, and ends at a clean disconnect, the death of its process, `hold_grace`, or an operator's command. | **Limit:** a remote holder that has reconnected and only read cannot be told from a probe, so its disconnect does not end the hold at once ([N53](bugs/N53-a-reconnected-holders-disconnect.md)) | Who may write | D6, D8, D14 |
 | G28 | A holder that went uncleanly, or was closed, is fenced once the other node has written, until an operator allows it or its process ends. A fence that would stop the next mount is a warning. | **Stronger:** a holder may write only while the volume has gained nothing, since it opened, that it did not write itself ([L4](bugs/L04-empty-under-a-holder.md) to [L8](bugs/L08-away-when-the-volume-turns-exclusive.md)). **Cost:** a client that reconnects to a lone node, or was away as the volume turned exclusive, may be fenced without need. A host that held the volume when its server was destroyed needs `hold --unfence`, even for a new mount | Who may write | 51; D7, on Unix sockets. `a_qemu_on_another_host_is_known`†; `a_client_with_a_certificate_is_fenced`; `an_nbd_client_that_persists`† |
-| G29 | An exclusive volume never changes under its holder. | | Who may write; README | 51, D2, D12. `a_resync_does_not_change_the_volume_under`; `empty_fences_the_holder`; `a_holder_that_opened_after_an_accept`; `so_do_schedules_on_an_exclusive_volume` |
+| G29 | An exclusive volume never changes under its holder. | | Who may write; README | 51, D2, D12. `a_resync_does_not_change_the_volume_under`; `empty_fences_the_holder`; `a_holder_that_opened_after_an_accept`; `schedules_on_an_exclusive_volume_keep_every_promise` |
 | G30 | A node says that it is current only while it is linked to its peer. | | What a node knows | 26, D9 |
 | G31 | A node whose volume lacks a write that its memo names serves nothing alone, unless an operator runs `accept`. | | What a node knows | 9, D11 |
 | G32 | If both disks are in and no whole version has such a write, or a listed copy, there is a loss: it is in the audit log, and health is critical until a disk brings it back or an operator accepts it. | **Cost:** as under X9 | What a node knows; README | 43, D10, D13. `a_day_of_mirrored_sales`†; `a_loss_that_nobody_has_accepted_outlasts`†; `a_new_server_shows_and_logs` |
 | G33 | No loss is reported unless there may be one. | A write waits for both nodes' memos, so a standby's memo does not pass for a backup ([N35](bugs/N35-a-false-loss-after-a-data-restore.md)) | What a node knows | 44, D10. The simulator's `sound_memos.rs` |
 | G34 | A node that starts without its peer is critical until it has met the peer or an operator runs `accept`. | **Stronger:** from the first moment ([L22](bugs/L22-false-comfort.md)). **Cost:** every start is critical until the peer has been met | What a node knows | D9 |
-| G35 | A node that was down when its peer went, and finds that its peer's whole machine is new, reports a loss of unknown size. | **Stronger:** also if that machine was restored, and lacks writes that the two had ([N10](bugs/N10-a-restored-server-beside-a-node-that-was-down.md)). **Cost:** an `accept`, even if nothing was lost | What a node knows | `replacing_the_disk_that_may_have_had`†; `but_a_new_machine_is`; `a_restored_server_beside_a_node` |
+| G35 | A node that was down when its peer went, and finds that its peer's whole machine is new, reports a loss of unknown size. | **Stronger:** also if that machine was restored, and lacks writes that the two had ([N10](bugs/N10-a-restored-server-beside-a-node-that-was-down.md)). **Cost:** an `accept`, even if nothing was lost | What a node knows | `replacing_the_disk_that_may_have_had`†; `a_new_machine_is_a_possible_loss_until_it_is_accepted`; `a_restored_server_beside_a_node` |
 | G36 | Two nodes that have had a volume form no blank pair without `accept`. | **Stronger:** it takes `accept --blank`, which is refused beside a linked peer that has data ([L9](bugs/L09-blank-volume-beside-a-peer.md)). **Cost:** scripts need the flag | What a node knows | 53, D11. `two_empty_data_directories`† |
 | G37 | The memo follows the writes within a second, and the first lone write waits for it for at most 10 ms, beyond which health warns. | **Changed:** every reply waits until the memo durably names its write. If the memo's disk fails, or takes over half a second, writes to a working data disk go on and health warns ([R2](bugs/R02-the-memos-second.md)). **Cost:** one more sync for each batch of replies, and a memo that hangs holds writes up once for 500 ms in place of 10 | What a node knows | 9, 43. `a_late_memo_holds_up_one_sale`; `a_data_disk_that_goes_back_by_one_lone_sale_is_a_loss`†; `a_memo_on_a_disk_that`† |
 | G38 | A write never lands on top of a newer one because its node stood still, whether or not its client still waits. | **Cost:** over TCP, a write that meets another connection's may wait for its client's acknowledgement ([N97](bugs/N97-a-dead-tcp-client-passes-for-alive.md)), and fails needlessly if it needs a fifth ([N139](bugs/N139-a-tcp-client-can-be-asked-only-four-times.md), open) | Writes that nobody waits for | 37, without short cuts or TCP. `writes_abandoned_in_a_cut_too_short`†; `writes_that_wait_in_the_socket`†; `the_tcp_backlog_of_a_client`†; `the_write_of_a_tcp_client_whose_host_died`†; `a_write_that_a_short_hang_held_up`; `a_write_that_sat_through_a_suspend`† |
@@ -122,8 +122,8 @@ A write is *acknowledged* once its NBD reply says success. *Lost* means in neith
 | O5 | The runbook's steps from "diverged" find every missing sale, and leave the copy unchanged, with the same hash on both nodes. | | Runbook | D1. `an_auditor_finds_the_missing_sales`† |
 | O6 | In every state, doing just what the runbook and `status` say makes the pair level, and loses no sale that the operator was not warned of. | | Runbook | 55, D14. `after_both_disks_are_restored_the_advice`†; `the_runbook_leads_back_from_the_bare_directory`†; `every_state_has_a_section`†. No test follows every piece of advice |
 | O7 | `accept` shows whose writes, and at most how many, before it asks; it gives up only that, and a disk that turns up later is not overwritten unseen. | **Changed:** it shows how many only if a bound can be shown, and otherwise that the size is unknown, with the time since which writes are missing ([R1](bugs/R01-a-loss-is-understated.md)). It does nothing if what it showed has changed ([L10](bugs/L10-not-what-was-shown.md)). **Cost:** more losses are of unknown size, among them all whose writer has restarted since the pair was level ([R1a](bugs/R01a-a-size-from-a-restored-memo.md)) | Runbook; help | 35, 43, 52, 53. `a_yes_to_having_been_down`†; `a_yes_to_one_loss`; `a_loss_is_not_understated` |
-| O8 | `empty` is refused unless the disk is full, no copies are held, and the linked peer has every write of this volume. | **Changed:** it is also refused if the peer cannot read its own volume ([L1](bugs/L01-holes-from-passing-read-errors.md)), or has more than would fit. Copies of writes in flight are kept, and do not stop it ([H16](bugs/H16-smaller-bugs.md)). **Cost:** an operator must make room in those cases, and `empty` waits until the peer has read every block that would be dropped ([N96](bugs/N96-rot-that-nobody-has-read.md)) | Runbook; help | 32, 41. `but_not_one_with_a_write`; `a_volume_is_not_emptied`; `a_target_with_no_room_for_a_replica`† |
-| O9 | `attach` takes whatever is in `data/`; clients served through the peer stay, and others are disconnected rather than shown older data. | **Narrowed:** it refuses the bare directory under a missing mount ([L17](bugs/L17-a-missing-mount.md)). **Cost:** to do without that disk for good, an operator must delete `data-mount`. A disk whose files have left `data/` counts as failed, but one that works does so only once the pair is level and verified ([N93](bugs/N93-a-disk-that-is-mounted-nowhere.md)) | Runbook; help | 41. `a_repaired_disk_is_attached_under_load`†; `a_working_disk_cannot_be_swapped`†; `nor_is_that_attached_but_a_new_disk_is`† |
+| O8 | `empty` is refused unless the disk is full, no copies are held, and the linked peer has every write of this volume. | **Changed:** it is also refused if the peer cannot read its own volume ([L1](bugs/L01-holes-from-passing-read-errors.md)), or has more than would fit. Copies of writes in flight are kept, and do not stop it ([H16](bugs/H16-smaller-bugs.md)). **Cost:** an operator must make room in those cases, and `empty` waits until the peer has read every block that would be dropped ([N96](bugs/N96-rot-that-nobody-has-read.md)) | Runbook; help | 32, 41. `a_volume_with_a_write_that_the_peer_lacks_cannot_be_emptied`; `a_volume_is_not_emptied`; `a_target_with_no_room_for_a_replica`† |
+| O9 | `attach` takes whatever is in `data/`; clients served through the peer stay, and others are disconnected rather than shown older data. | **Narrowed:** it refuses the bare directory under a missing mount ([L17](bugs/L17-a-missing-mount.md)). **Cost:** to do without that disk for good, an operator must delete `data-mount`. A disk whose files have left `data/` counts as failed, but one that works does so only once the pair is level and verified ([N93](bugs/N93-a-disk-that-is-mounted-nowhere.md)) | Runbook; help | 41. `a_repaired_disk_is_attached_under_load`†; `a_working_disk_cannot_be_swapped`†; `attach_refuses_the_bare_directory_and_takes_a_new_disk`† |
 | O10 | If one node's mount is missing it is filled, and once the real disk is mounted again nothing is lost. | **Changed:** a node whose mount is missing refuses to start, and writes nothing. One that cannot know of the mount is still filled, and the runbook leads back from that without a loss ([L17](bugs/L17-a-missing-mount.md)). **Cost:** the node serves nothing until a disk is mounted, where it used to serve from the root disk | Runbook, Joining | D11. `a_node_does_not_start_into_the_bare_directory`†; `the_runbook_leads_back_from_the_bare_directory`† |
 | O11 | `export` gives the volume or a copy as of one moment, running or stopped, on any machine; it refuses while being brought level, warns if behind, and fails on unreadable blocks unless told. | **Narrowed:** without `--salvage`, a stopped node that is known to lack acknowledged writes exports nothing ([L11](bugs/L11-export-of-a-stopped-node.md)), and a running one that is behind or has a loss replaces no file ([N4](bugs/N04-export-beside-a-failed-disk.md), [N15](bugs/N15-export-during-a-loss.md)), nor does any that has lost its memo ([N99](bugs/N99-export-without-the-memo.md)), or whose image would be blank ([N136](bugs/N136-export-of-a-blank-pair.md)). An export fails if its replica is fed meanwhile ([N7](bugs/N07-a-replica-changes-under-its-reader.md)), or sales need its room ([H10](bugs/H10-no-room-on-a-disk-that-has-room.md)). **Cost:** a nightly backup fails in those cases, and the old file stays | Guide; runbook; help | 54. `an_export_under_load_shows_one_moment`†; `a_sparse_raw_image_can_be_exported`†; `an_export_on_the_target_is_refused`†; `a_stopped_node_that_is`†; `an_export_warns_unless`†; `a_copy_with_a_block_that_no_disk_can_read`† |
 | O12 | `diff` shows when and where each side wrote and what overlaps, and changes nothing. | | Runbook; help | 20 |
@@ -144,7 +144,7 @@ A write is *acknowledged* once its NBD reply says success. *Lost* means in neith
 | O27 | No write waits for the audit log or the daemon's own log; entries wait in the store, and `status` says so. | | Audit log; guide | `a_full_disk_stops_neither_sales_nor_decisions`†; `a_journal_that_is_not_reading`†; `a_full_pipe_stalls_no_write`† |
 | O28 | A store of an older format, and a peer of another protocol, volume or size, are refused with the reason and left untouched. | **Changed:** a store of format 4 to 6 is converted; see O50 | Guide | `formats_1_to_3_are_named`; `a_store_of_format_3_is_refused`†; `a_memo_of_an_older_format`†; `nodes_with_different_protocols`†; `a_peer_of_another_volume_or_size`† |
 | O29 | Memory, disk and the time to start stay within sizing.md's rules. | | Sizing | `a_node_is_small_again`†; `a_fresh_4_tib_volume`†; `overwriting_for_ever_does_not_grow`†. At large sizes there is no test, only `make bench PART=large` |
-| O30 | No fault, client or command makes the daemon exit unasked or hang, and it starts after any power loss. | **Cost:** so that a daemon which ends beside a hung disk frees its ports, each disk operation passes through one more thread, and a crash leaves no core dump ([N65](bugs/N65-the-nbd-port-of-a-killed-daemon.md)); so that a machine which is out of memory does not stall it, a service with a client on its own machine holds 192 MiB and has real-time priority ([H13](bugs/H13-memory-pressure.md)) | Guide; guarantees | 30, D14. `malformed_requests_cost_only`†; `a_hang_up_does_not_end`†; `an_idle_node_whose_file_system_hangs`†; `so_does_one_that_was_killed`†; `a_daemon_that_is_killed_on_a_hung_disk`†; `a_busy_node_asks_the_kernel_for_no_new_memory`† |
+| O30 | No fault, client or command makes the daemon exit unasked or hang, and it starts after any power loss. | **Cost:** so that a daemon which ends beside a hung disk frees its ports, each disk operation passes through one more thread, and a crash leaves no core dump ([N65](bugs/N65-the-nbd-port-of-a-killed-daemon.md)); so that a machine which is out of memory does not stall it, a service with a client on its own machine holds 192 MiB and has real-time priority ([H13](bugs/H13-memory-pressure.md)) | Guide; guarantees | 30, D14. `malformed_requests_cost_only`†; `a_hang_up_does_not_end`†; `an_idle_node_whose_file_system_hangs`†; `a_killed_node_restarts_while_the_replaced_disk_still_hangs`†; `a_daemon_that_is_killed_on_a_hung_disk`†; `a_busy_node_asks_the_kernel_for_no_new_memory`† |
 | O31 | `NAME@now` is the volume as of its opening, or its reads fail. `export` to a pipe gives the same bytes as to a file, or fails with fewer. | | Backups | `stock_tools_copy_one_moment`†; `an_open_backup_outlasts_a_cut`†; `a_forgotten_backup_gives_way`†; `an_image_is_streamed_whole`†; `a_stream_whose_daemon_dies`† |
 | O32 | A node that may be behind the holder replaces no image and fills no pipe without `--salvage`, and refuses `NAME@now`. In a cut, the holder's backups go on, and never both nodes'. | **Cost:** a survivor needs `accept --backups`, which rests on the operator's word | Backups | 54. `a_cut_amid_both_nodes_writes`; `a_standby_that_holds_after_an_accept`†; `in_a_cut_only_the_holders_backups_go_on`†; `a_holder_that_has_died_replaces_no_backup`† |
 | O33 | A node makes a removed socket again and takes up a renewed certificate, with no restart. Health warns before the certificate ends, and is ERR while either keeps clients out. | | Monitoring | `a_removed_socket`†; `a_certificate_that_ends`† |

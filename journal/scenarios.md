@@ -41,11 +41,11 @@ Each was [reproduced at 2b84136](edges-at-2b84136.md), with each node's director
 
 | | What went wrong | Held by |
 |---|---|---|
-| 1 | A node that had sold through its peer restarted in a cut, and answered from its old disk | `a_node_that_sold_through_its_peer_and_restarts`†; `nor_does_it_answer_from_its_old_disk`† |
-| 2 | Lone writes went with their disk, and no loss was reported, or one was forgotten | `writes_made_alone_in_a_cut`†; `so_are_writes_made_alone`†; `a_loss_that_nobody_has_accepted`† |
+| 1 | A node that had sold through its peer restarted in a cut, and answered from its old disk | `a_node_that_sold_through_its_peer_and_restarts`†; `a_node_that_sold_through_its_peer_does_not_answer_from_its_old_disk_after_a_power_loss`† |
+| 2 | Lone writes went with their disk, and no loss was reported, or one was forgotten | `writes_made_alone_in_a_cut`†; `writes_made_alone_while_the_peers_disk_was_out_are_a_loss_once_their_disk_goes`†; `a_loss_that_nobody_has_accepted`† |
 | 3 | A copy was on one disk only, and `status` said that nothing was | `a_copy_that_is_on_one_disk_only`†; `once_nothing_is_said_to_be`† |
 | 4 | A fenced client, or a read-only mount that was remounted, wrote with a stale cache | `a_fence_outlasts`†; `a_fence_that_is_made_while`†; `a_read_only_mount`† |
-| 5 | A replica took the room that sales needed | `a_replica_that_does_not_fit`†; `nor_does_one_take_the_room`†; `a_replica_that_did_fit`† |
+| 5 | A replica took the room that sales needed | `a_replica_that_does_not_fit`†; `no_replica_takes_the_room_of_a_node_that_is_behind_and_then_cut_off_again`†; `a_replica_that_did_fit`† |
 | 6 | A new mount hung for the whole of a resync | `a_new_mount_on_a_node`† |
 | 7 | A power loss, or a disk that came back intact, needed an operator | `power_losses_`†; `a_disk_that_fails_at_the_first_write`†; `a_disk_that_fails_under_load`† |
 | 8 | A waiting `resolve` could not be withdrawn | `a_waiting_resolve_is_withdrawn`† |
@@ -96,7 +96,7 @@ From the change logs and bug trackers of DRBD, Linux md, Longhorn and Crucible, 
 
 ## Who may write
 
-These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. `so_do_schedules_on_an_exclusive_volume` holds random schedules to the same rules.
+These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. `schedules_on_an_exclusive_volume_keep_every_promise` holds random schedules to the same rules.
 
 | Rule | Held by |
 |---|---|
@@ -108,12 +108,12 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | A holder never gets a volume that is older than its cache | `a_holder_is_not_pinned`; `a_guest_that_restarts_and_is_cut_off` |
 | A holder writes only while the volume has gained nothing that it did not write | All of `stale_caches.rs`; `an_nbd_client_that_persists`† |
 | A peer's lie takes no hold | `a_message_about_the_hold`; `a_false_claim_or_confirmation` |
-| An evicted client never writes until it is unfenced | `an_evicted_client_may_reconnect`; `so_is_one_that_is_back_after`; `a_restart_does_not_give_the_hold_back`; `each_of_two_evictions`; `a_client_whose_grace_period_has_ended` |
+| An evicted client never writes until it is unfenced | `an_evicted_client_may_reconnect`; `an_evicted_client_that_is_back_late_with_a_write_on_the_link_stays_fenced`; `a_restart_does_not_give_the_hold_back`; `each_of_two_evictions`; `a_client_whose_grace_period_has_ended` |
 | A volume never changes under its holder | `a_resync_does_not_change_the_volume`; `if_that_mount_writes`; `a_merge_that_is_cut_short_does_not_reach` |
 | One volume has one holder | `the_write_that_makes_a_volume_exclusive`; `a_write_that_came_just_before`; `a_first_write_in_the_middle_of_a_meeting`; `a_volume_that_turns_exclusive` |
-| A blank volume needs its own flag, and is never begun beside a peer with data | `accept_starts_no_blank_volume`†; `no_blank_volume_is_begun`; `nor_by_a_half_filled_node`; `nor_beside_a_peer_whose_disk` |
-| A command does what it showed, or nothing | `a_yes_to_`; `resolve_decides_no_later`†; `the_hold_is_taken_from`; `but_not_from_a_later_one`; `nor_from_one_that`; `no_fence_is_lifted` |
-| A loss is reported until it is accepted, and only if there may be one | `a_loss_is_reported_however`; `a_restart_after_an_empty_disk_has_been_met`; `nor_is_another_empty_disk`; `but_a_new_machine` |
+| A blank volume needs its own flag, and is never begun beside a peer with data | `accept_starts_no_blank_volume`†; `no_blank_volume_is_begun`; `no_blank_volume_is_begun_by_a_half_filled_node`; `no_blank_volume_is_begun_beside_a_peer_whose_disk_only_hangs` |
+| A command does what it showed, or nothing | `a_yes_to_`; `resolve_decides_no_later`†; `the_hold_is_taken_from`; `the_hold_is_not_taken_from_a_later_client_than_was_shown`; `nor_from_one_that`; `no_fence_is_lifted` |
+| A loss is reported until it is accepted, and only if there may be one | `a_loss_is_reported_however`; `a_restart_after_an_empty_disk_has_been_met`; `a_second_empty_disk_is_no_loss_if_its_node_remembers_that_it_wrote_nothing`; `a_new_machine_is_a_possible_loss_until_it_is_accepted` |
 
 ## Rules of the design
 
@@ -133,18 +133,18 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | A read error that passes leaves no hole, and costs no good block | All of `passing_errors.rs` in the simulator's incidents |
 | | Versions share their equal blocks | `a_volume_stays_in_order_when_overwritten`; `a_store_agrees_with_its_model` |
 | | A raw image can be exported offline | `a_sparse_raw_image_can_be_exported`† |
-| | ... but an empty or old one never replaces a backup unasked | `a_stopped_node_that_is_empty`†; `a_stopped_node_that_is_behind`†; `so_does_one_whose_disk_is_outdated`†; `writes_that_were_set_aside`† |
+| | ... but an empty or old one never replaces a backup unasked | `a_stopped_node_that_is_empty`†; `a_stopped_node_that_is_behind`†; `a_node_whose_disk_is_outdated_or_may_be_exports_only_as_a_salvage`†; `writes_that_were_set_aside`† |
 | | The bare directory under a missing mount is never taken for a new disk | The tests in `missing_mount.rs`† |
 | **Connected** | One order of writes, partial ones included | `overlapping_partial_writes_from_both_nodes`; `two_nodes_writing_different_bytes`† |
 | | One round trip from the leader and two from the follower, with both memos saved at once | `a_mirrored_write_costs_one_round_trip`; `the_two_memos_are_saved` |
 | | On both disks before the reply, without FUA | `a_write_waits_for_the_peers_disk`; drill 2 |
 | | Trim reads as zeros on both | `a_trimmed_block_is_zeros_on_both_nodes` |
 | | A write in flight at a cut is marked before its reply | `a_write_in_flight_at_a_cut_is_marked` |
-| | It takes effect once, whoever leads next | `a_write_that_a_cut_interrupts_takes_effect_once`; `so_does_one_whose_leader_restarts`; `so_does_one_that_the_follower_then_applies_alone` |
+| | It takes effect once, whoever leads next | `a_write_that_a_cut_interrupts_takes_effect_once`; `an_interrupted_write_whose_leader_restarts_in_between_takes_effect_once`; `a_write_that_the_follower_then_applies_alone_takes_effect_once` |
 | | A long trim that ends mirrored is all on both disks | `a_long_trim_that_ends_mirrored` |
 | | Heartbeats and reads through the peer do not queue behind data | `a_heartbeat_overtakes_resync`; `a_read_through_the_peer_can_overtake` |
 | | A silent or hung peer is left, a busy one is not | `a_silent_cut_does_not_stop_sales`†; `a_peer_whose_disk_hangs`; `a_peer_whose_disk_is_only_slow`; `a_pair_kept_busy_with_the_largest_writes`† |
-| | A write that nobody waits for never lands late, and one that was overtaken fails | `nor_do_they_land_late`; `if_the_client_still_waits`; `one_client_that_goes`; `an_abandoned_write_of_part` |
+| | A write that nobody waits for never lands late, and one that was overtaken fails | `abandoned_writes_do_not_land_late_after_a_stall_too_short_to_separate_the_nodes`; `if_the_client_still_waits`; `one_client_that_goes`; `an_abandoned_write_of_part` |
 | **History** | A generation begins at its first write, and none continues after a cut or a start | `only_the_first_lone_write_after_a_cut`; `flaps_and_restarts_without_a_write`; `s07` |
 | | It is bounded, and forgetting costs no sale | `s10`; `s11`; `a_lone_writer_that_restarts_two_thousand_times`; `a_divergence_outlasts_two_thousand_flaps`; `a_backup_from_beyond_the_history_is_left` |
 | | Marks are exact to 4 KiB | `only_the_changed_blocks_are_copied` |
@@ -161,7 +161,7 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | Writes go on during a meeting | `s17`; `an_overlap_that_appears_during_an_automatic_merge`; the search |
 | | A node that starts looks for its peer first, and then serves alone | `a_node_that_reboots_catches_up`; `a_node_restarted_while_separated_still_knows`† |
 | | A first lone write waits for a meeting that moves | `a_first_lone_write_waits_for_a_meeting`; `a_reset_connection_does_not_split_two_writers` |
-| **In flight** | Such writes never make a divergence, and an ordinary crash drops none | `writes_that_were_only_in_flight`; `m5`; `s03`; `nor_after_any_number_of_such_cuts` |
+| **In flight** | Such writes never make a divergence, and an ordinary crash drops none | `writes_that_were_only_in_flight`; `m5`; `s03`; `one_writer_does_not_diverge_after_any_number_of_cuts_that_catch_very_many_writes` |
 | | One that must be dropped goes into a copy on both nodes, also if a rollback hid that it was acknowledged | `a_rollback_that_passes_for_a_crash`; `a_writer_that_keeps_crashing`; `a_switch_that_sets_a_write_in_flight_aside` |
 | | The listing says where such a copy is, and hundreds of them slow nothing | `the_listing_says_whether_such_a_copy`; `hundreds_of_such_copies` |
 | | That copy raises no alarm, and stays until `release` | `a_power_loss_under_load_and_a_cut`; `no_number_of_crashes_evicts`; `a_doubt_copy_never_expires` |
@@ -180,9 +180,9 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | A damaged or missing memo is a problem until it is accepted | `a_damaged_or_missing_memo` |
 | | Without a disk for its memo, a node acknowledges nothing through its peer | `a_node_with_one_disk_refuses_writes` |
 | | A backup brings back no released copy, and a reused generation costs no sale | `a_backup_does_not_bring_back`; `a_machine_that_is_restored_with_its_memory` |
-| **Room** | A fetch leaves the reserve to sales, unless it ends in a switch | `a_fetch_that_does_not_fit`; `one_that_ends_in_a_switch` |
+| **Room** | A fetch leaves the reserve to sales, unless it ends in a switch | `a_fetch_that_does_not_fit`; `a_fetch_that_ends_in_a_switch_may_use_the_reserve` |
 | | A replica is given up before a sale fails, but only with the link | `a_replica_is_given_up`; `its_node_still_knows`; `without_the_link_the_replica_stays` |
-| | One node always keeps the whole copy | `of_two_full_disks_one_keeps`; `and_the_other_keeps_it` |
+| | One node always keeps the whole copy | `of_two_full_disks_one_keeps`; `a_copy_counts_as_on_one_disk_while_the_other_is_out_or_has_yet_to_get_it` |
 | | No single clock makes a copy old enough to release | `a_new_copy_with_an_old_date`† |
 | | A copy is fetched while the pair is diverged | `a_copy_that_is_made_in_a_divergence`; `a_decision_or_a_cut_at_any_step` |
 | | A copy gives up nothing without proof | `a_full_disk_keeps_a_sale` |
@@ -190,14 +190,14 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | New writes are on both disks before their reply, and no late batch overwrites one | `a_write_during_a_resync_is_on_the_targets_disk`; `s19` |
 | | A cut leaves the target's volume as it was, and a write on that is a divergence | `a_cut_in_a_resync_leaves`; `a_write_on_that_volume` |
 | | The switch is all or nothing, wherever a fault falls | `a_resync_and_its_switch`; the search |
-| | Without room it stops, and an operator may empty a volume that the peer has all of | `without_room_for_a_replica`; `an_operator_can_empty`; `but_not_one_with_a_write` |
-| | It yields to clients | `a_resync_keeps_less_under_way_while_clients_write`; `it_takes_what_its_clients_can_spare` |
+| | Without room it stops, and an operator may empty a volume that the peer has all of | `without_room_for_a_replica`; `an_operator_can_empty`; `a_volume_with_a_write_that_the_peer_lacks_cannot_be_emptied` |
+| | It yields to clients | `a_resync_keeps_less_under_way_while_clients_write`; `a_resync_takes_what_its_clients_can_spare_and_never_stops` |
 | **Behind** | Clients are served from the peer's volume | `nobody_reads_old_data`; `a_client_that_reads_and_writes_throughout_the_switch` |
-| | Their writes are in both volumes, and count as written by neither side | `a_write_through_the_peer_is`; `so_it_is_no_overlap` |
+| | Their writes are in both volumes, and count as written by neither side | `a_write_through_the_peer_is`; `a_write_through_the_peer_is_no_overlap_when_either_side_later_writes_that_block_alone` |
 | | No connection sees an acknowledged write go away | `a_connection_that_has_read`; `a_plain_cut_closes_no_connection`; drill 38 |
 | **No disk** | A node whose disk fails, hangs or is full serves through its peer | `f8`; `a_disk_that_fails_at_any_step_of_a_burst` |
 | | ... but only if the peer has all of its writes, or after `accept` | `a_node_with_writes_that_its_peer_lacks`; `a_guest_is_not_served`; `accept_lets_a_node`; `if_that_disk_comes_back` |
-| | After that its own disk is an old one | `without_the_link_it_gives_errors`; `nor_does_it_once_its_disk_is_mended` |
+| | After that its own disk is an old one | `without_the_link_it_gives_errors`; `a_mended_disk_gives_no_old_data_until_it_has_caught_up_or_an_operator_accepts` |
 | **Divergence** | Both sides stay writable, and each write is on both disks before its reply | `a_divergence_is_held_through_restarts`†; `while_diverged_a_write_waits`; drill 17, 18, 40 |
 | | Both nodes show how much of each version is on one disk only | `both_nodes_show_how_much_of_each_version` |
 | | `resolve` waits for both replicas, and then moves no data | `resolve_waits_until_both_versions_are_whole`; `with_whole_replicas` |
@@ -222,7 +222,7 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | Strangers keep nobody out | `strangers_at_the_admin_port`†; `a_flood_displaces_its_own` |
 | | Nor do they hold up a sale, or raise an alarm; root follows no planted link | The incidents in `strangers.rs`† |
 | **Daemon** | It starts whatever has become of its network, and ignores SIGHUP | The incidents in `starting.rs`† |
-| | A node that wakes looks for its peer, with or without a link | `a_node_that_had_no_link_when_it_was_paused`; `so_does_a_resyncs_leader` |
+| | A node that wakes looks for its peer, with or without a link | `a_node_that_had_no_link_when_it_was_paused`; `a_paused_leader_that_has_not_heard_of_its_followers_switch_looks_for_its_peer` |
 | | A suspend is a pause | `a_node_that_wakes_from_a_suspend`†; `a_write_that_sat_through_a_suspend`† |
 | | A hung disk holds up neither the event loop, nor `health`, nor `attach` | The incidents in `hangs.rs`† |
 | | The unit outlives the data disk, and a planned move drops no file | The incidents in `guide.rs`† |

@@ -93,7 +93,7 @@ Twenty new ones were aimed at the four rules and at the excuses, each against 4,
 | The random schedules, before the tightening too | `ahead-for-ever`, `unbounded-history`, `full-history-voids-marks`, `unknown-blocks-read`, `promote-drops-the-volume`, `diverged-reply-early`, `connected-without-copies`, `through-write-in-replica-only` |
 | The random schedules, only after it | `never-asks`, `replica-unreadable`, `replica-reads-the-volume`, `copy-not-named` |
 | Named tests only | `copied-files-pass-for-a-crash`, `no-doubt-copy`, `doubt-copy-of-the-new-volume`, `repair-not-written`, `repair-only-when-level`, `suspect-overwritten` |
-| Nothing, until `nor_one_that_holds_a_copy` was written | `empty-without-proof` |
+| Nothing, until `a_volume_that_holds_a_copy_cannot_be_emptied` was written | `empty-without-proof` |
 | Nothing | Leaving a writer's last unconfirmed writes in doubt (`wrote && !write.common` in `settle`). Their blocks are marked as changed anyway, and no run or story was found in which a client could tell. It is not in the list |
 
 ### What is still weak

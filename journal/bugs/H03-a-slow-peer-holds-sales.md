@@ -30,11 +30,11 @@ The simulator's `patience.rs` has a link that trickles, a narrow one, a peer tha
 `a_node_goes_on_alone_beside_a_narrow_link_and_says_why` has real processes.
 The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s the longest wait is now 3.6 s, and 3,700 of 5,000 writes a second are made.
 
-`a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` failed without the probes, as it was expected to. `so_does_either_node_with_slower_disks_or_two_writes_or_small_ones` varies it and fails without them too,
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` failed without the probes, as it was expected to. `either_node_leaves_a_narrow_link_with_slower_disks_or_two_writes_or_small_ones` varies it and fails without them too,
 and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link` has what must not split. The drill's `trickle` then passed 12 runs of 12, in 20 to 28 of its 60 s.
 
-`so_does_one_behind_a_relay_that_pauses_after_each_block` was expected to fail until the trials, and `it_does_not_matter_where_the_links_delay_falls` varies it. `a_link_with_room_for_several_times_its_load_is_not_narrow` has trials that must pass.
-`so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece` has real processes.
+`a_node_goes_on_alone_behind_a_relay_that_pauses_after_each_block` was expected to fail until the trials, and `a_narrow_link_is_left_wherever_its_delay_falls` varies it. `a_link_with_room_for_several_times_its_load_is_not_narrow` has trials that must pass.
+`a_single_writer_goes_on_alone_behind_a_relay_that_pauses_after_each_piece` has real processes.
 
 `a_link_that_is_both_distant_and_modest_is_not_narrow` and `the_peers_writes_do_not_prove_the_way_out_wide` fail with the trials of f039f69.
 With real processes, four relays of 500 kB/s to 1.25 MB/s, with round trips of up to 90 ms, now stay connected. Beside one of 130 kB/s in one direction, with 640 kB/s of writes in the other, the node goes on alone after 14 s.
@@ -44,9 +44,9 @@ So it does within 14 s behind four relays of 60 to 280 kB/s that pause before or
 
 On half of all seeds `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` broke its bound of 10 s. A search over narrow links, flaps, the peer's load and nodes that are behind found more such waits. There were three causes.
 
-- A follower's write began its wait anew for its second trip over the link. It now counts from its arrival: `nor_does_a_sales_wait_begin_again_with_its_second_trip`.
+- A follower's write began its wait anew for its second trip over the link. It now counts from its arrival: `a_sales_wait_does_not_begin_again_with_its_second_trip`.
 - What the link had carried quickly excused a wait that came afterwards, and a read waited 30 s. The wait now counts from its lowest point: `what_a_link_has_carried_does_not_excuse_a_wait_that_comes_afterwards`.
-- On each new link, what came in counted until the way out was seen to be backed up. It now counts only once the peer has what went out meanwhile, and for a write that has outlasted a link only once the new link is a second old: `nor_does_a_link_that_also_flaps_excuse_it_anew_each_time`.
+- On each new link, what came in counted until the way out was seen to be backed up. It now counts only once the peer has what went out meanwhile, and for a write that has outlasted a link only once the new link is a second old: `flaps_do_not_excuse_a_narrow_way_out_anew_each_time`.
 
 Each test fails without the fix. In 300 runs of that search the longest wait is now 7.0 s.
 
@@ -56,7 +56,7 @@ An independent tester found that 4388c9c made the follower leave a sound link of
 
 - If the peer's word came over 0.5 s late, what had come in excused one second at most. But the link's buffers delay that word, and a write of 8 MiB counts only once it is whole, for two seconds at once. So the writes' debt grew by a quarter of a second each second.
   The cap now applies only if the word is over 3 s late: `a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers`.
-- What came in excused nothing for a write that had outlasted a link, so one reset was enough. It is now only put off, for the new link's first second. `so_it_does_after_a_reset` has two cases, and each fails with the old rule put back. A case whose way back was narrow during the reset lost the link again either way, and was not traced.
+- What came in excused nothing for a write that had outlasted a link, so one reset was enough. It is now only put off, for the new link's first second. `a_follower_stays_behind_a_deep_queue_after_a_reset` has two cases, and each fails with the old rule put back. A case whose way back was narrow during the reset lost the link again either way, and was not traced.
 
 The first test fails on 4388c9c. With real processes, buffers of 1 to 1.8 MB and no fault, nobody gave up in 6 runs, where 4758c70 did in 3 of 6. Nor did anybody after one reset, or with a reset every 10 s.
 With a narrow way out, heavy traffic inwards and a reset every 0.3 to 4 s, the longest wait in 24 simulated runs was 6.9 s.
@@ -67,12 +67,12 @@ At 10% packet loss one writer got 20 to 50 writes a second with health OK. Nine 
 Now, for a second after the link has stalled, no write earns more than it took. A stall is a pulse that shows bytes to have arrived only after one and a half heartbeats, so the peer's disk cannot cause one.
 The writes' waits then add up only while the node makes under a third of the writes that it would make alone.
 
-`a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets` and `it_does_not_matter_which_way_they_are_lost` fail without that.
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets` and `a_lossy_link_is_left_whichever_way_it_loses_packets` fail without that.
 `fewer_lost_packets_or_as_many_stalls_of_the_peers_disk_do_not_split_the_pair` has what must not split.
 With real processes at 10% loss, either node went on alone in 20 to 46 s. With syncs of 2 ms, where the loss left a seventh of the writes, the first give-up took 30 s and the second had not come after 60 s. At 1% the pair stayed connected.
 Six sound pairs that shared two cores with 24 busy loops, on a machine that was overloaded anyway, never had half a second on their accounts.
 
-On a link that is known to be narrow, what comes in now excuses nothing, so `nor_do_over_4_mib_a_second_of_them_excuse_it` passes. A wrong trial does not split a busy pair: the trials go on, and must keep failing until the limit is reached.
+On a link that is known to be narrow, what comes in now excuses nothing, so `over_4_mib_a_second_of_the_peers_writes_do_not_excuse_a_narrow_way_out` passes. A wrong trial does not split a busy pair: the trials go on, and must keep failing until the limit is reached.
 
 ## Health while the node stays
 
@@ -82,8 +82,8 @@ Leaving needs much proof, because a mistake can diverge the pair. A warning does
 In a bad second the writes wait for a third of the time longer than a fair peer would make them. What comes in excuses nothing there, and for some seconds after a stall no write earns more than it waited for the peer.
 
 With real processes at 10% loss, on either node, with disks in memory or on a busy disk, the warning came after 3.6 to 6.3 s in 6 runs of 6. Health was not OK again in their 30 s.
-The tests are `health_warns_of_lost_packets_long_before_the_node_leaves`, `and_of_a_narrow_way_out_that_the_peers_writes_excuse` and, with real processes, `health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors`. The last fails on 4758c70.
-`that_warning_ends_by_itself_and_one_long_stall_does_not_cause_it` and the test after it have what must not warn.
+The tests are `health_warns_of_lost_packets_long_before_the_node_leaves`, `health_warns_of_a_narrow_way_out_that_the_peers_writes_excuse` and, with real processes, `health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors`. The last fails on 4758c70.
+`the_warning_of_lag_ends_by_itself_and_one_long_stall_does_not_cause_it` and the test after it have what must not warn.
 A first form let each quick write earn all that it took, and forgot a second in which the lease had lapsed. With real processes it was silent for up to 15 s at a time.
 
 ## Distance is not a bug
@@ -102,14 +102,14 @@ For that reason `health_warns_of_a_link_that_loses_packets` failed 7 of 20 runs 
 A node is late to leave a lossy link, or stays, and only warns. Each quick write earns what it took, which includes its own commit, so a slower disk pays for more of each stall. See `a_node_with_a_slower_disk_leaves_a_lossy_link_too`, which is expected to fail.
 The warning's stricter sum could decide this too. That was not built: a peer whose process is short of time looks like a lossy link, and would be left sooner as well.
 
-While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `nor_do_they_with_a_dozen_writes_in_flight`, which is expected to fail.
+While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight`, which is expected to fail.
 With one writer the trials are close, and on 2 of 16 other seeds the node had not left after 30 s.
 A trial with so few rounds would ask hardly more of the link than the writes do, so it would also fail on sound links with long buffers. Both nodes have writers here, so each such mistake would be a divergence. That was not built.
 
 A sound link is still left in two cases, and a pair with writers on both nodes can then diverge. Each has a test that is expected to fail.
 
-- Its buffers hold over 3 s of the peer's writes, which looks like a way out that is backed up: `so_it_does_if_the_buffers_hold_over_three_seconds`.
-- A reset cuts short a write that takes the link several seconds, such as 32 MiB at 6 MB/s. A message counts only once it is whole, so that time is not excused: `so_it_does_if_a_reset_cuts_a_very_large_write_short`. 4758c70 does the same. A fix needs the driver to report the bytes of unfinished messages.
+- Its buffers hold over 3 s of the peer's writes, which looks like a way out that is backed up: `a_follower_stays_if_the_buffers_hold_over_three_seconds`.
+- A reset cuts short a write that takes the link several seconds, such as 32 MiB at 6 MB/s. A message counts only once it is whole, so that time is not excused: `a_follower_stays_if_a_reset_cuts_a_very_large_write_short`. 4758c70 does the same. A fix needs the driver to report the bytes of unfinished messages.
 
 ## Cost
 
@@ -132,7 +132,7 @@ A sound link is still left in two cases, and a pair with writers on both nodes c
 
 - One short limit for everybody made a peer with a hung disk diverge: the writer left before that peer had noticed its hang.
 - A limit on each write's age split a healthy pair that had 31 MiB queued. It also left a narrow link as slow as before.
-- Crediting only a node's own requests made it leave a sound link behind another client's queue, and a node that was behind then served old data. An independent tester found that. `nor_does_a_wait_behind_the_other_nodes_queue` fails on it.
+- Crediting only a node's own requests made it leave a sound link behind another client's queue, and a node that was behind then served old data. An independent tester found that. `a_wait_behind_the_other_nodes_queue_does_not_split_the_pair` fails on it.
 - Crediting the time in which the node's own disk was busy let a steady stream of sales wait 20 s on a narrow link. The same tester found that. `sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link` fails on it.
 - Adding up both directions let heavy traffic inwards excuse a narrow way out, and sales waited up to 36 s. And a node's share of the fair delay was diluted by the peer's writes, so that it left a sound link.
   A second independent tester found both. `a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes` fails on the second, and `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` guards against the first.
@@ -142,8 +142,8 @@ A sound link is still left in two cases, and a pair with writers on both nodes c
 
 ## Changed tests
 
-`it_does_not_matter_where_the_links_delay_falls` demanded a split on a link of 7 ms a block behind a relay of 7 ms a block. The two work at the same time and carry 585 kB/s, so that was the fault of f039f69.
-The case now must not split, in `nor_is_a_modest_link_behind_a_modest_relay`, and cases of 14 and 7 ms, in both orders, have its place.
+`a_narrow_link_is_left_wherever_its_delay_falls` demanded a split on a link of 7 ms a block behind a relay of 7 ms a block. The two work at the same time and carry 585 kB/s, so that was the fault of f039f69.
+The case now must not split, in `a_modest_link_behind_a_modest_relay_is_never_left`, and cases of 14 and 7 ms, in both orders, have its place.
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
 The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
 

@@ -17,7 +17,7 @@ The leader counts the blocks with data among its marks as it sends them, and amo
 
 ## Tests
 
-`short_trims_in_a_cut_need_no_room`, `nor_does_a_trim_that_a_cut_interrupted` and `a_diverged_nodes_own_trims_need_no_room` in the simulator.
+`short_trims_in_a_cut_need_no_room`, `a_trim_that_a_cut_interrupted_does_not_keep_a_small_disk_from_getting_level` and `a_diverged_nodes_own_trims_need_no_room` in the simulator.
 All three fail on fd06d48, and the original case now becomes level.
 
 ## Cost

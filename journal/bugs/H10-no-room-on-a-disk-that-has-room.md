@@ -23,8 +23,8 @@ And if `blocks` had taken the whole disk before the copies were made, nothing mo
 ## Tests
 
 `full_disk::an_export_gives_way_to_sales` and `full_disk::a_btrfs_disk_that_has_been_full_takes_writes_again` fail on fd06d48. The store's `a_checkpoint_stays_within_its_reserve_however_many_copies_there_are` fails without its fix.
-`full_disk::a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites` was the expected failure, and is unchanged. `such_a_disk_takes_the_room_that_it_shows_after_a_restart` and `so_does_one_with_xfs` fill such a disk to the brim.
-The store's `copies_get_room_for_their_entries_from_free_slots_wherever_a_crash_falls` also checks that no slot is punched before it is recorded, or written after. These fail without the fix, but for `such_a_disk`, which writes too little for that, and checks what `status` shows.
+`full_disk::a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites` was the expected failure, and is unchanged. `a_full_disk_takes_the_room_that_it_shows_after_a_restart` and `a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart` fill such a disk to the brim.
+The store's `copies_get_room_for_their_entries_from_free_slots_wherever_a_crash_falls` also checks that no slot is punched before it is recorded, or written after. These fail without the fix, but for `a_full_disk_takes_the_room_that_it_shows_after_a_restart`, which writes too little for that, and checks what `status` shows.
 `slots_are_not_given_back_for_ever_if_that_makes_no_room` holds the bound, and `nor_again_after_each_start` holds it across starts. At first it began afresh with each, and an independent tester saw a full btrfs lose 14 MiB each time. It now loses about 19 MiB of 208, once. The simulator's disk has holes now, so its full disks take this path too.
 The three original cases pass.
 

@@ -45,7 +45,7 @@ Found by: the review of fd06d48.
 3. `a_volume_is_not_emptied_for_one_that_would_not_fit`
 4. `a_data_disk_is_exported_without_the_rest_of_its_directory`
 5. `a_diverged_node_whose_disk_is_out_is_not_told_to_bring_back_a_peer_that_is_there`
-7. `a_node_restarts_while_the_disk_that_was_replaced_still_hangs` and `so_does_one_that_was_killed`. `but_the_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended` guards what the locks are for, and is meant to pass without the fix too
+7. `a_node_restarts_while_the_disk_that_was_replaced_still_hangs` and `a_killed_node_restarts_while_the_replaced_disk_still_hangs`. `a_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended` guards what the locks are for, and is meant to pass without the fix too
 8. `an_idle_node_whose_file_system_hangs_says_so_and_takes_a_new_disk`, whose file system has none
 9. `a_status_has_room_for_the_most_copies_of_writes_in_flight`
 

@@ -23,7 +23,7 @@ The wait has to end. A bad sector and a read error that will pass tomorrow give 
 
 ## Tests
 
-In the simulator's `passing_errors.rs`: `reads_that_fail_for_a_moment_leave_no_lasting_holes_in_a_connected_pair` (the original case), `a_switch_waits_for_the_holes_of_its_replica`, `so_does_a_resolve`, `holes_count_as_on_one_disk_on_both_nodes_until_they_are_mended`, `they_still_count_after_a_cut_and_a_restart`, `holes_that_last_are_read_ever_more_seldom_and_reported_once`, `a_volume_is_not_emptied_while_the_peer_cannot_read_its_own` and `nor_is_a_replica_given_up`.
+In the simulator's `passing_errors.rs`: `reads_that_fail_for_a_moment_leave_no_lasting_holes_in_a_connected_pair` (the original case), `a_switch_waits_for_the_holes_of_its_replica`, `a_resolve_waits_for_the_holes_of_its_replica`, `holes_count_as_on_one_disk_on_both_nodes_until_they_are_mended`, `holes_still_count_as_on_one_disk_after_a_cut_and_a_restart`, `holes_that_last_are_read_ever_more_seldom_and_reported_once`, `a_volume_is_not_emptied_while_the_peer_cannot_read_its_own` and `no_replica_is_given_up_while_the_peer_cannot_read_its_own_volume`.
 Each was seen to fail with the fixes of L1 to L3 taken out together. The other original case is `a_disk_that_drops_out_in_a_fetch_leaves_no_hole_in_a_replica_that_is_called_whole`, which passes. The holes of a copy of writes in flight are held only by the random schedules.
 
 Every kind of random schedule now has read errors that pass. With the fixes taken out, the ordinary ones and those of `--holds` both failed gravely within the seeds that CI runs.

@@ -19,7 +19,7 @@ That goes for a reconnect too. A client that reconnects after a crash, with a wr
 
 ## Tests
 
-`a_holder_that_opened_after_an_accept_does_not_overwrite_the_sales_that_come_back`, `nor_does_one_that_opened_on_a_machine_that_was_rolled_back`, `nor_does_one_under_which_the_peers_old_disk_comes_back` and `nor_does_one_under_which_its_own_nodes_newer_disk_comes_back`. All four were seen to fail without the rule. The original script now keeps the sale.
+`a_holder_that_opened_after_an_accept_does_not_overwrite_the_sales_that_come_back`, `a_holder_that_opened_on_a_rolled_back_machine_overwrites_no_sales_that_come_back`, `a_holder_overwrites_no_sales_when_the_peers_old_disk_comes_back_under_it` and `a_holder_overwrites_no_sales_when_its_nodes_newer_disk_comes_back_under_it`. All four were seen to fail without the rule. The original script now keeps the sale.
 
 ## Cost
 

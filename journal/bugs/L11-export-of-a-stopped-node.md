@@ -30,7 +30,7 @@ A stopped node that never heard of its peer's later writes cannot know of them, 
 ## Tests
 
 In `export.rs`: `a_stopped_node_that_is_empty_or_half_filled_exports_no_volume`, `a_stopped_node_that_is_behind_exports_only_as_a_salvage` and
-`so_does_one_whose_disk_is_outdated_or_may_be_until_that_is_accepted`. All three fail with the binary of fd06d48.
+`a_node_whose_disk_is_outdated_or_may_be_exports_only_as_a_salvage`. All three fail with the binary of fd06d48.
 `writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_exporting` guards against false refusals. Two of the three original cases pass as they are.
 The third, `daemon/repro/export_stopped.py`, is wrong: a preparatory step expects a running node to export a partial replica with only a warning, and the blocks that such a replica lacks are unreadable since R10.
 When that step may also be refused, the script fails on fd06d48 and passes on 4758c70.

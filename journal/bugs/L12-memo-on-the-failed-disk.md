@@ -22,7 +22,7 @@ No node could acknowledge such a write rightly. With it or without it, the faile
 ## Tests
 
 - Simulator: `a_node_with_one_disk_refuses_writes_when_that_fails_and_never_reads_older_data`, `a_guest_waits_out_a_slow_memo_and_writes_again_once_a_failed_one_is_back`, `a_guest_that_has_forgotten_its_sales_learns_of_them_at_the_meeting`. Random schedules now also fail the memo's disk, or hang only its syncs.
-- Real processes: `a_node_whose_memo_fails_with_its_data_refuses_writes_and_serves_nothing_stale`, `so_does_one_whose_memo_hangs_with_its_data`, `init_and_status_say_when_the_memo_and_the_data_share_a_disk`, and the drill's `only-disk`.
+- Real processes: `a_node_whose_memo_fails_with_its_data_refuses_writes_and_serves_nothing_stale`, `a_node_whose_memo_hangs_with_its_data_refuses_writes_and_serves_nothing_stale`, `init_and_status_say_when_the_memo_and_the_data_share_a_disk`, and the drill's `only-disk`.
 
 Each test was seen to fail: the simulator's with the fix taken out, and the incidents on fd06d48. `only-disk` was not run without the fix.
 

@@ -23,7 +23,7 @@ To refuse would fail the sales of every cut in which the second disk fills, alth
 
 ## Tests
 
-`of_two_full_disks_one_keeps_the_whole_copy` and `and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it`. Both fail without the fix. The original case passes.
+`of_two_full_disks_one_keeps_the_whole_copy` and `a_copy_counts_as_on_one_disk_while_the_other_is_out_or_has_yet_to_get_it`. Both fail without the fix. The original case passes.
 
 ## Cost
 

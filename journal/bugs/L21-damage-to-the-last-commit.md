@@ -48,7 +48,7 @@ Both nodes begin their saves on the first message, so the two syncs overlap. A m
 
 Every acknowledged write of a level pair is now in both nodes' stamps. That also fixes [N35](N35-a-false-loss-after-a-data-restore.md), and keeps a sale from passing for a write in flight when only the seller's machine is restored ([R9](R09-reused-write-numbers.md)).
 
-**Tests.** `damage::so_does_damage_to_the_standbys_last_commit` was expected to fail, and now passes. `the_two_memos_are_saved_at_the_same_time` holds the overlap.
+**Tests.** `damage::damage_to_the_standbys_last_commit_costs_only_that_block` was expected to fail, and now passes. `the_two_memos_are_saved_at_the_same_time` holds the overlap.
 
 **Cost.** The protocol is 14, with two more small messages for each batch. The standby syncs its memo for each batch, where it did once a second, and a slow disk under that memo now slows the other node's sales.
 A write through the follower takes two round trips where it took one, and a fair peer may therefore add 40 ms to it. A write on the leader still takes one. The speed was not measured.

@@ -23,7 +23,7 @@ Damage to the newest of the file's slots alone is not reported. It leaves the sa
 
 ## Tests
 
-- Simulator: `all_is_on_one_disk_if_the_peers_new_disk_fails_before_it_is_filled`, `so_it_is_after_a_restart_however_much_was_written_since`, `nothing_is_after_a_restart_just_after_the_resync`, `a_node_that_starts_or_wakes_says_at_once_that_it_was_down`, `a_damaged_or_missing_memo_is_a_problem_and_an_audit_entry_until_it_is_accepted`.
+- Simulator: `all_is_on_one_disk_if_the_peers_new_disk_fails_before_it_is_filled`, `all_is_still_on_one_disk_after_a_restart_however_much_was_written_since`, `nothing_is_after_a_restart_just_after_the_resync`, `a_node_that_starts_or_wakes_says_at_once_that_it_was_down`, `a_damaged_or_missing_memo_is_a_problem_and_an_audit_entry_until_it_is_accepted`.
 - Real processes: `a_damaged_or_missing_memo_is_critical_and_logged_until_it_is_accepted`, `health_is_critical_from_the_first_moment_of_a_start_without_the_peer`.
 
 Each was seen to fail without its fix, but for `nothing_is_after...`, which guards against too high a count. The two original cases with real processes now pass.

@@ -23,7 +23,7 @@ A backup that is older than the history is named by nothing, and is still left t
 
 ## Tests
 
-`history::a_divergence_in_which_one_side_stands_still_is_never_taken_for_an_old_disk`, `history::nor_is_one_whose_meetings_come_to_nothing`, and the stories `replaced-without-cause` and `false-loss-of-an-earlier-generation-after-a-release` were seen to fail without the fix.
+`history::a_divergence_in_which_one_side_stands_still_is_never_taken_for_an_old_disk`, `history::a_long_divergence_whose_meetings_come_to_nothing_keeps_both_versions`, and the stories `replaced-without-cause` and `false-loss-of-an-earlier-generation-after-a-release` were seen to fail without the fix.
 There are also `a_named_generation_stays_provable_however_many_follow_it`, and the stories `false-loss*` and `outdated-with-a-short-history`, which are the original cases. The 2,049 flaps with real processes were not run again.
 
 ## Cost

@@ -17,7 +17,7 @@ The survey says how many of those blocks hold data, and the catalogue keeps that
 
 ## Tests
 
-`nor_does_a_copy_of_trims_that_were_in_flight` in the simulator, which was seen to fail without the fix.
+`a_copy_of_trims_that_were_in_flight_fits_on_a_small_disk` in the simulator, which was seen to fail without the fix.
 
 ## Cost
 

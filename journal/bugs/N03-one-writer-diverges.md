@@ -24,8 +24,8 @@ A leader never takes more writes than it could remember.
 
 ## Tests
 
-In the simulator, `one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut` fails on fd06d48, and `nor_if_two_cuts_in_a_row_each_catch_that_many`, the tester's case, on 1a0547d.
-`nor_after_any_number_of_such_cuts` fails if only the limit is raised. `a_paused_resync_then_holds_no_write_for_good` bounds the wait.
+In the simulator, `one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut` fails on fd06d48, and `one_writer_does_not_diverge_if_two_cuts_in_a_row_each_catch_very_many_writes`, the tester's case, on 1a0547d.
+`one_writer_does_not_diverge_after_any_number_of_cuts_that_catch_very_many_writes` fails if only the limit is raised. `a_paused_resync_then_holds_no_write_for_good` bounds the wait.
 
 ## Cost
 

@@ -29,4 +29,4 @@ The memo has one more field.
 
 Another independent tester restored a node's backup on a spare machine, started it there, and put that disk into the node. Its note was the newer and of the same volume, so the node served yesterday's data.
 The memo now names the files that it was written with. If the newer note is of other files, the writes that the memo names still count as this node's own, so a volume that lacks them is outdated.
-`nor_does_the_nodes_own_backup_that_was_tried_out_on_a_spare_machine` fails without that. What that left open is [N46](N46-a-disk-that-has-run-elsewhere.md).
+`a_backup_that_was_tried_out_on_a_spare_machine_does_not_outrank_the_memo` fails without that. What that left open is [N46](N46-a-disk-that-has-run-elsewhere.md).

@@ -19,7 +19,7 @@ A machine that is rolled back in place, with all that the two ever shared, still
 
 ## Tests
 
-`a_restored_server_beside_a_node_that_was_down_is_a_loss` was seen to fail without the fix, as were `so_is_a_restored_memo_beside_a_new_data_disk` and `a_loss_that_was_accepted_long_ago_does_not_explain_a_restored_server`. The original case passes.
+`a_restored_server_beside_a_node_that_was_down_is_a_loss` was seen to fail without the fix, as were `a_restored_memo_beside_a_new_data_disk_is_a_loss` and `a_loss_that_was_accepted_long_ago_does_not_explain_a_restored_server`. The original case passes.
 `a_restored_data_disk_beside_a_node_that_was_down_is_no_loss_if_its_memo_misses_nothing` and `a_promotion_whose_copy_is_released_does_not_pass_for_a_restored_server` guard against false alarms.
 
 ## Cost

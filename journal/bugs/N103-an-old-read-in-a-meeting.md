@@ -18,7 +18,7 @@ Clients' reads wait for the verdict, unless the node has written alone since it 
 
 ## Tests
 
-`nor_while_the_link_is_up_and_the_meeting_stalls`, in the simulator, fails without the fix.
+`nobody_reads_old_data_while_the_link_is_up_and_the_meeting_stalls`, in the simulator, fails without the fix.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The exception is noted block by block. At a start and at each meeting, all chang
 
 ## Tests
 
-`a_guests_own_overlapping_writes_overtake_none_of_its_later_ones`, `nor_do_those_from_before_its_host_restarted` and `nor_do_those_that_its_switch_brings_back` in the simulator were each seen to fail without the fix.
+`a_guests_own_overlapping_writes_overtake_none_of_its_later_ones`, `a_guests_writes_from_before_its_host_restarted_overtake_none_of_its_later_ones` and `writes_that_a_guests_switch_brings_back_overtake_none_of_its_later_ones` in the simulator were each seen to fail without the fix.
 
 ## Cost
 

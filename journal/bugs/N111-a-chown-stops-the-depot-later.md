@@ -23,7 +23,7 @@ A clean stop that came at once still missed the change. It now begins with a las
 ## Tests
 
 `files_that_are_touched_under_a_running_node_are_no_backup`, with real processes, fails without the fix. Both original cases pass.
-So it is with `nor_is_an_idle_nodes_blocks_file_that_is_touched_alone`, which also checks that the nodes come to rest again, and with `nor_are_they_if_both_nodes_are_stopped_at_once`.
+So it is with `an_idle_nodes_blocks_file_that_is_touched_alone_is_no_backup`, which also checks that the nodes come to rest again, and with `touched_files_are_no_backup_if_both_nodes_are_stopped_at_once`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ when a node begins a session as follower or guest, and when its feed begins, sin
 
 ## Tests
 
-`nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one` has real processes, and fails without the fix. The original case now loses nothing. `unseen.rs` among the simulator's incidents has a guest, `attach`, a merge and the start of a feed. Each of those fails without its own call of `lost_track`. The random schedules have no TCP.
+`a_write_that_waited_for_the_quota_during_a_resync_does_not_land_late` has real processes, and fails without the fix. The original case now loses nothing. `unseen.rs` among the simulator's incidents has a guest, `attach`, a merge and the start of a feed. Each of those fails without its own call of `lost_track`. The random schedules have no TCP.
 
 ## Cost
 

@@ -24,7 +24,7 @@ What matters is whether the other write *began* after the client had gone. Being
 
 ## Tests
 
-`nor_do_they_starve_a_bystander_after_short_stalls` has real processes, and fails without the fix. `unseen.rs` has two more unit tests.
+`tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls` has real processes, and fails without the fix. `unseen.rs` has two more unit tests.
 In the original cases the bystander now makes 100 to 280 writes a second on a busy machine, and the pair stays connected. Unix sockets did about a tenth better at the same time.
 The original cases of N97, [N114](N114-a-dead-clients-write-after-a-resync.md), [N115](N115-dead-connections-one-after-another.md) and [N116](N116-a-live-client-on-a-slow-network.md) still pass.
 Clients that died at random moments around stalls and resets, beside such writers, replaced no newer write in 142 rounds. With 72656f3 they did in 13 of 41.

@@ -19,7 +19,7 @@ An open loss names only the writes that are still gone. Those that have come bac
 
 ## Tests
 
-`sales_that_came_back_before_such_a_loss_was_accepted_can_be_lost_anew` was the expected failure, and now passes with the `accept` on either node. `so_can_those_that_came_back_and_were_accepted_without_the_link` covers an `accept` before any meeting. Both fail without the fix, and the original case passes.
+`sales_that_came_back_before_such_a_loss_was_accepted_can_be_lost_anew` was the expected failure, and now passes with the `accept` on either node. `sales_that_came_back_and_were_accepted_without_the_link_can_be_lost_anew` covers an `accept` before any meeting. Both fail without the fix, and the original case passes.
 The simulator found it too, where the disk breaks under the `accept`: the story `accept-on-a-backup-whose-disk-breaks` fails at 4758c70.
 
 ## Cost

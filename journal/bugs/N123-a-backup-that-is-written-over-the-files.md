@@ -24,7 +24,7 @@ A save gives no time if the clock is behind the last save's, or the file system'
 
 ## Tests
 
-With real processes, `so_is_one_of_which_only_those_are_copied_and_without_their_times` and `a_server_that_is_written_over_is_a_loss_beside_a_node_that_was_down` fail without the fix.
+With real processes, `a_restore_of_only_the_files_that_differ_without_their_times_is_recognised` and `a_server_that_is_written_over_is_a_loss_beside_a_node_that_was_down` fail without the fix.
 `a_memo_that_is_touched_under_a_running_node_is_no_backup` and `a_file_that_was_written_over_is_told_by_its_time_unless_its_sequence_gives_none` guard against false alarms.
 
 ## Cost

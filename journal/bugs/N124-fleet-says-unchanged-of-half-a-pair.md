@@ -18,7 +18,7 @@ An independent tester of that fix found two more such answers. So `resolve` also
 
 ## Tests
 
-`a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing` and `nor_is_one_that_holds_a_replica_or_a_copy_whose_age_only_one_node_gives` hold the fix.
+`a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing` and `a_pair_with_a_replica_or_a_copy_whose_age_only_one_node_gives_needs_attention` hold the fix.
 
 ## Cost
 

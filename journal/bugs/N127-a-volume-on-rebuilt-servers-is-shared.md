@@ -20,7 +20,7 @@ A volume that has already turned shared in this way is exclusive again from its 
 ## Tests
 
 `a_partition_table_is_known_on_new_servers_that_had_run_before_they_got_the_disks`, with real processes, fails without the fix, and the original case passes.
-`but_another_depots_disk_that_was_put_in_by_mistake_leaves_the_volume_shared` guards the exception. No test covers `attach`.
+`another_depots_disk_that_was_put_in_by_mistake_leaves_the_volume_shared` guards the exception. No test covers `attach`.
 
 ## Cost
 

@@ -13,7 +13,7 @@ After a restart or a switch, only the history says whose the changed blocks are,
 
 ## Tests
 
-`nor_do_they_if_its_host_has_written_other_blocks_and_restarted` is expected to fail.
+`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted` is expected to fail.
 
 ## What is left
 

@@ -19,7 +19,7 @@ The decision's own messages could not be held back for this, since the loser's w
 
 ## Tests
 
-`hangs::nor_is_a_resolve_or_release_answered_before_the_other_nodes_log_has_it` fails without the fix.
+`hangs::no_resolve_or_release_is_answered_before_the_other_nodes_log_has_it` fails without the fix.
 `audit_log::a_release_that_is_reported_as_done_is_in_both_logs_once_though_a_disk_then_goes` holds back each memo and the logs in turn.
 
 ## Cost
@@ -50,7 +50,7 @@ A node keeps each decision in its store until the peer says that its log has it,
 - The two entries are new variants at the end of `Act`, so no format changes. What 0.1.0 left waiting is logged as 0.1.0 would have logged it, and is therefore recognised if the log has it already.
 - The first form also read the whole log for each decision. The writer now remembers how far it has read, and checks that place by its hash.
 
-These were expected to fail until then: `a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes`, `a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk`, and with real daemons `so_it_does_if_an_empty_disk_was_tried_first`.
+These were expected to fail until then: `a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes`, `a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk`, and with real daemons `a_release_in_the_memo_outlasts_a_restore_if_an_empty_disk_was_tried_first`.
 `decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo` starts a daemon on files that 0.1.0 wrote.
 
 It costs two messages each way and one more commit for each decision, and nothing for a write. A log knows only itself, so one that is retired before the peer has had the answer shares that entry with the next.

@@ -26,7 +26,7 @@ A write that a cut has interrupted holds up reads of its blocks. Since [N97](N97
 
 ## Tests
 
-In `unseen.rs` among the simulator's incidents, `a_read_of_its_block_counts_as_waiting_behind_it`, `so_does_a_stop` and `and_a_resolve_whichever_node_wins` fail without the fix. `a_switch_a_freeze_and_a_verify_do_not_wait_for_it` holds the rest.
+In `unseen.rs` among the simulator's incidents, `a_read_of_its_block_counts_as_waiting_behind_it`, `a_stop_counts_as_waiting_behind_a_parked_write` and `a_resolve_counts_as_waiting_behind_a_parked_write_whichever_node_wins` fail without the fix. `a_switch_a_freeze_and_a_verify_do_not_wait_for_it` holds the rest.
 In the original case, reads now take 1.3 s.
 
 ## Cost

@@ -23,7 +23,7 @@ A memo ends only what it has known.
 ## Tests
 
 `an_old_disk_keeps_its_fences_and_losses_in_a_rebuilt_server_that_has_run` and `a_disk_of_another_volume_brings_its_fences_and_losses_only_once_it_is_accepted` fail without the fix.
-`but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. `a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server` covers `attach`. `so_it_does_however_often_that_server_has_been_started` and `nor_does_one_from_many_starts_ago` do so after 18 starts. All use real processes. None covers the following of a peer, or writes that are out of reach.
+`a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. `a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server` covers `attach`. `an_old_disk_keeps_its_fences_and_losses_however_often_its_rebuilt_server_has_started` and `a_backup_from_many_starts_ago_brings_back_no_lifted_fence_or_accepted_loss` do so after 18 starts. All use real processes. None covers the following of a peer, or writes that are out of reach.
 
 ## Cost
 

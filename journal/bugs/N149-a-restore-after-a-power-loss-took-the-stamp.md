@@ -29,8 +29,8 @@ To save the sync, the stamp at first counted only in the boot that set it, and t
 
 ## Tests
 
-These have real processes. `so_is_one_that_follows_a_power_loss_and_skips_the_stamp` takes from an ext4 all that was not synced, and fails if the stamp only names its boot.
-`so_is_one_that_keeps_the_times_of_the_memo_and_of_no_other_file` failed before the first fix. `so_is_one_that_keeps_the_time_of_the_stamp_and_of_no_other_file` and `so_is_one_that_keeps_the_times_of_those_two_and_of_no_other_file` cover the other mixtures.
+These have real processes. `a_server_that_is_written_over_after_a_power_loss_without_its_stamp_is_a_loss` takes from an ext4 all that was not synced, and fails if the stamp only names its boot.
+`a_restore_that_keeps_only_the_memos_times_is_recognised` failed before the first fix. `a_restore_that_keeps_only_the_stamps_time_is_found_out` and `a_restore_that_keeps_only_the_times_of_the_memo_and_the_stamp_is_recognised` cover the other mixtures.
 `a_stamp_counts_after_a_slow_sync_or_a_power_loss_but_not_once_it_is_put_back` covers the stamp alone.
 
 ## Changed tests

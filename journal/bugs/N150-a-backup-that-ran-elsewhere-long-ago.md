@@ -18,11 +18,11 @@ It keeps its last 64 runs, so that a plain backup is seldom joined, and no longe
 
 ## Tests
 
-`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` fails without the fix. `nor_does_one_from_many_starts_ago` shows that a plain backup brings back no fence after 63 more starts,
+`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` fails without the fix. `a_backup_from_many_starts_ago_brings_back_no_lifted_fence_or_accepted_loss` shows that a plain backup brings back no fence after 63 more starts,
 and `one_start_more_and_the_fence_is_back_until_it_is_lifted_again` shows the cost below after 64.
 
-The fix had left three tests at 18 starts, which had been chosen to pass the old limit of 16. `nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were` and `so_it_does_however_often_that_server_has_been_started` now make 66, with the same checks.
-`nor_does_one_from_many_starts_ago` cannot pass the limit any more, because that is the behaviour which the fix gave up. It went from 19 starts after the backup to 63, with the same check.
+The fix had left three tests at 18 starts, which had been chosen to pass the old limit of 16. `a_cloned_disk_does_not_outrank_the_memo_or_change_the_fences_and_the_log` and `an_old_disk_keeps_its_fences_and_losses_however_often_its_rebuilt_server_has_started` now make 66, with the same checks.
+`a_backup_from_many_starts_ago_brings_back_no_lifted_fence_or_accepted_loss` cannot pass the limit any more, because that is the behaviour which the fix gave up. It went from 19 starts after the backup to 63, with the same check.
 
 ## Cost
 

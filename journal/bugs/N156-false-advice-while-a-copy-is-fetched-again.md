@@ -17,7 +17,7 @@ While a copy still has blocks to fetch, or has damaged ones, the advice is to tr
 
 ## Tests
 
-`while_they_come_back_the_advice_is_to_try_the_other_node` fails without the fix. `so_it_is_for_a_block_of_a_copy_that_rots_in_a_cut` covers the damage.
+`while_they_come_back_the_advice_is_to_try_the_other_node` fails without the fix. `a_block_of_a_copy_that_rots_in_a_cut_gets_the_advice_to_try_the_other_node` covers the damage.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Whenever fewer copies have blocks to fetch than before, as after a release, the 
 
 ## Tests
 
-`a_disk_is_no_longer_full_once_the_copies_that_did_not_fit_are_released` and `nor_is_it_if_it_had_filled_up_meanwhile` fail without the fix.
+`a_disk_is_no_longer_full_once_the_copies_that_did_not_fit_are_released` and `a_disk_that_had_filled_up_meanwhile_is_no_longer_full_once_the_copies_are_released` fail without the fix.
 
 ## Cost
 

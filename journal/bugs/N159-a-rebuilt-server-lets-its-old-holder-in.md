@@ -26,7 +26,7 @@ These were considered, and not built.
 
 ## Tests
 
-`nor_does_it_come_back_to_a_rebuilt_server_whose_peer_saw_it`, with real processes, was expected to fail. `a_holder_that_only_the_peer_remembers_does_not_come_back_with_its_stale_cache` also has a restored machine.
+`a_stale_holder_does_not_come_back_to_a_rebuilt_server_whose_peer_saw_it`, with real processes, was expected to fail. `a_holder_that_only_the_peer_remembers_does_not_come_back_with_its_stale_cache` also has a restored machine.
 
 The oracle could not see this bug, for two reasons. It forgot every cache when a memo went, and it did not count a newcomer's write that was sent together with its opening.
 It now keeps the cache of a client whose write was mirrored, unless the peer's disk goes too, or that client returns before the pair is connected.

@@ -19,7 +19,7 @@ This hides no loss that would otherwise be found. The memo is believed only as f
 
 ## Tests
 
-`a_new_data_disk_after_a_promote_is_no_loss_beside_a_node_that_was_down` failed without the fix. `but_a_sale_that_went_with_that_disk_is` and `and_so_is_a_machine_that_goes_back_to_just_after_the_promote` hold the alarm in place, and pass with and without it.
+`a_new_data_disk_after_a_promote_is_no_loss_beside_a_node_that_was_down` failed without the fix. `a_sale_that_went_with_a_data_disk_after_a_promote_is_a_loss` and `a_machine_that_goes_back_to_just_after_the_promote_is_a_loss` hold the alarm in place, and pass with and without it.
 
 ## Cost
 

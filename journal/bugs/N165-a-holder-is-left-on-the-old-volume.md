@@ -43,4 +43,4 @@ An independent check found the first form of this rule too wide, since it also e
 The first seed looked like a mistake of the oracle, since its client had read nothing. With the oracle changed to allow for that, five of 20,000 neighbours still failed, and those showed the bug. That change was dropped.
 
 The first form of the fix asked only at the moment of a cut. An independent tester found that it missed an `attach` after the cut, and writes of the node's own earlier clients. It also fenced at an `attach` with the link up, and at a plain cut long after a write had gone with a disk.
-The second form counted a failed disk's last writes in the version on which a holder opened, and so fenced it for a write that was on neither disk. Another tester found that, and `nor_for_a_write_that_failed_with_the_disk_and_is_on_neither` fails on it.
+The second form counted a failed disk's last writes in the version on which a holder opened, and so fenced it for a write that was on neither disk. Another tester found that, and `no_holder_is_fenced_for_a_write_that_failed_with_the_disk_and_is_on_neither` fails on it.

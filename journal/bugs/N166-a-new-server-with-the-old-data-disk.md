@@ -22,7 +22,7 @@ The guide has a section for the case. It warns before `mkfs`, and the runbook an
 
 ## Tests
 
-All are in `guide.rs`, and use real processes. `the_guide_brings_the_lone_sales_of_a_sound_data_disk_back_on_a_new_server` and `and_both_versions_if_the_other_node_has_sold_too` take their commands from the guide.
+All are in `guide.rs`, and use real processes. `the_guide_brings_the_lone_sales_of_a_sound_data_disk_back_on_a_new_server` and `the_guide_brings_both_versions_back_on_a_new_server_if_the_other_node_has_sold_too` take their commands from the guide.
 The others are `init_changes_nothing_on_an_old_data_disk_and_refuses_that_of_another_node` and `the_runbook_leads_back_from_the_loss_of_the_settings_alone`. All four fail without the fix.
 The steps for `/etc/fstab` and systemd were not run.
 

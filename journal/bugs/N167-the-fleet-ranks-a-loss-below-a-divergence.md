@@ -18,7 +18,7 @@ It asks in the order of the ranks. `fleet resolve` had gone by the condition `di
 
 ## Tests
 
-`an_open_loss_ranks_above_a_divergence_which_can_still_be_resolved` and `and_above_one_that_is_still_to_come` use real processes, and fail without the fix.
+`an_open_loss_ranks_above_a_divergence_which_can_still_be_resolved` and `an_open_loss_ranks_above_a_divergence_that_is_still_to_come` use real processes, and fail without the fix.
 
 ## Cost
 

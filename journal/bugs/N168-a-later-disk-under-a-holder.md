@@ -32,5 +32,5 @@ The first compared the volume with the stamp after the start. That has by then t
 ## A fault in the first fix
 
 An independent tester found the needless fence after a clean stop too, in 14 of 24 rounds, since a stop left the holder's unanswered writes out of the memo. A stop now saves the cache.
-`nor_for_its_own_unanswered_writes_before_a_clean_stop` fails without that, and the tester's case then passed 36 of 36 rounds.
+`no_holder_is_fenced_for_its_own_unanswered_writes_before_a_start_without_the_disk` fails without that, and the tester's case then passed 36 of 36 rounds.
 That has a cost. If the data disk has just hung in a cut, and a holder has written, a stop gives up after about 8 s and exits with an error, as it already did with the link up. Nothing is lost.

@@ -30,7 +30,7 @@ It then drops a replica that is within that version, unless a memo still names o
 
 ## Tests
 
-`nor_does_the_winners_backup_from_the_divergence` was expected to fail. `nor_does_one_from_before_the_losers_last_sale_with_or_without_its_memo` has an older backup, and its memo.
+`the_winners_backup_from_the_divergence_does_not_bring_back_a_released_copy` was expected to fail. `a_backup_from_before_the_losers_last_sale_does_not_bring_back_a_released_copy` has an older backup, and its memo.
 
 ## Cost
 

@@ -19,7 +19,7 @@ It records one eviction, with no asker, of the clients that the node had not fen
 ## Tests
 
 `a_fence_that_an_old_disk_brings_is_in_the_audit_log_once`, with real processes, fails without the fix.
-`but_no_eviction_is_logged_on_a_volume_that_is_not_exclusive` fails if the entry is made on every volume.
+`no_eviction_is_logged_on_a_volume_that_is_not_exclusive` fails if the entry is made on every volume.
 
 ## Cost
 

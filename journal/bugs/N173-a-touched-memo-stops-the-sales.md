@@ -19,8 +19,8 @@ A stamp that is untouched, and names no later save, now vouches for the memo wha
 
 ## Tests
 
-`a_stopped_nodes_memo_that_is_touched_alone_is_no_backup` and `one_that_is_touched_with_its_stamp_or_moved_does_not_stop_the_sales`, with real processes, fail without the fix. The first cases were run again.
-`nor_is_a_moved_memo_a_loss_beside_a_node_that_was_down` was expected to fail until the second fix.
+`a_stopped_nodes_memo_that_is_touched_alone_is_no_backup` and `a_memo_that_is_touched_with_its_stamp_or_moved_does_not_stop_the_sales`, with real processes, fail without the fix. The first cases were run again.
+`a_moved_memo_is_no_loss_beside_a_node_that_was_down` was expected to fail until the second fix.
 
 ## Changed tests
 

@@ -17,4 +17,4 @@ A process's first save writes the slot that it found once more, and syncs that, 
 
 ## Tests
 
-`nor_does_one_with_crashes_all_through_the_rollovers_of_the_lists` failed without it. The simulator's driver and the daemon's each take that step themselves, and no test has a real daemon in this case.
+`crashes_all_through_the_rollovers_of_the_lists_of_pins_raise_no_loss` failed without it. The simulator's driver and the daemon's each take that step themselves, and no test has a real daemon in this case.

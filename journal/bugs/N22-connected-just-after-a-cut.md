@@ -54,4 +54,4 @@ The oracle follows `Node::state_on_link`, which is what `state` was before, and 
 The new messages shift the simulator's random latencies, and two tests had relied on theirs for a step of their setup. Their seeds and assertions are the same.
 
 - `a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy` failed the disk's next operation, and needed that to be the read. It now fails the next read.
-- `nor_is_another_empty_disk_whose_node_remembers_that_it_wrote_nothing` cut the link at A's verdict, and needed B to have had its own. It now waits for both.
+- `a_second_empty_disk_is_no_loss_if_its_node_remembers_that_it_wrote_nothing` cut the link at A's verdict, and needed B to have had its own. It now waits for both.

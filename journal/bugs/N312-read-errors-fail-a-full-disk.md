@@ -13,4 +13,4 @@ A sweep that could not read gave up once writes had waited for it. If they wait 
 
 ## Test
 
-`nor_is_a_replica_given_up`, and `a_full_disk_that_reads_nothing_for_a_while`.
+`no_replica_is_given_up_while_the_peer_cannot_read_its_own_volume`, and `a_full_disk_that_reads_nothing_for_a_while`.

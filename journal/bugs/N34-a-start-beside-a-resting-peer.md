@@ -34,5 +34,5 @@ A node that has written nothing alone, and whose disk goes out while it has no l
 
 An independent tester broke the first fix twice.
 
-- Any short stall before the loss of the link made a node call, so a machine that limped ended every rest, and held up sales nearly 90% of the time. `nor_does_a_peer_that_limps_call_a_resting_node_back_each_time` fails on that. The same case now holds them up for 18% of the time.
+- Any short stall before the loss of the link made a node call, so a machine that limped ended every rest, and held up sales nearly 90% of the time. `a_peer_that_limps_does_not_call_a_resting_node_back_each_time` fails on that. The same case now holds them up for 18% of the time.
 - A node that had been left, and then found its disk hung, did not call, and its clients got errors for the whole rest. The story `a-disk-hangs-beside-a-resting-peer` failed with all its seeds.

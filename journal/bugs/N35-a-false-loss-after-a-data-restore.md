@@ -18,7 +18,7 @@ A memo that is late (`MEMO_LATE`) still can, and then has the same bytes as one 
 
 ## Tests
 
-`a_restore_of_the_standbys_data_alone_is_no_loss_if_the_seller_was_down_too` was expected to fail, and now passes. `nor_is_it_at_any_other_moment` cuts the standby's power at 200 moments of a sale or a switch, and was seen to fail without the fix.
+`a_restore_of_the_standbys_data_alone_is_no_loss_if_the_seller_was_down_too` was expected to fail, and now passes. `a_restore_of_the_standbys_data_alone_is_no_loss_at_any_other_moment` cuts the standby's power at 200 moments of a sale or a switch, and was seen to fail without the fix.
 The database drill's seed was not run again, since its timing does not repeat.
 
 ## Cost

@@ -28,7 +28,7 @@ The same tester then found that one restore silenced the report of the next, if 
 
 ## Tests
 
-In the simulator's `losses.rs`: `a_restored_server_is_a_loss_wherever_the_first_meeting_is_cut_short`, `so_is_one_whose_disk_is_out_at_that_meeting`, `so_is_one_whose_backup_was_taken_during_a_divergence` and
+In the simulator's `losses.rs`: `a_restored_server_is_a_loss_wherever_the_first_meeting_is_cut_short`, `a_restored_server_whose_disk_is_out_at_the_first_meeting_is_a_loss`, `a_restored_server_whose_backup_was_taken_during_a_divergence_is_a_loss` and
 `a_small_loss_of_the_other_node_does_not_hide_that_of_a_replaced_server`; for the second restore, `a_restore_that_cost_nothing_does_not_explain_the_next`. Each fails without the fix. The tester's cases, with real processes, now all report the loss on both nodes.
 
 ## Cost

@@ -25,7 +25,7 @@ The independent promise check found a related fault after 4,096 generations: the
 
 ## Tests
 
-`a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_decides` and `nor_does_it_serve_if_that_meeting_is_cut_short_or_the_peer_was_down` fail without the fix, and so does the new check of `a_backup_from_beyond_the_history_is_left_to_an_operator`. The tester's three cases pass.
+`a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_decides` and `a_server_restored_into_a_divergence_serves_nothing_after_a_short_meeting_or_a_peer_that_was_down` fail without the fix, and so does the new check of `a_backup_from_beyond_the_history_is_left_to_an_operator`. The tester's three cases pass.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Otherwise the two have parted, and nothing shows which is this node's past. The 
 
 ## Tests
 
-`nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were`, with real processes, fails without the fix. The tester's two cases pass. The fixture test of the notes reads a memo of each format.
+`a_cloned_disk_does_not_outrank_the_memo_or_change_the_fences_and_the_log`, with real processes, fails without the fix. The tester's two cases pass. The fixture test of the notes reads a memo of each format.
 
 ## Cost
 

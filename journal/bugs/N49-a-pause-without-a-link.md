@@ -18,7 +18,7 @@ The search for the peer began in `lose_link`, which does nothing without a link.
 
 ## Tests
 
-`a_node_that_had_no_link_when_it_was_paused_looks_for_its_peer` and `so_does_a_resyncs_leader_that_has_not_heard_of_its_followers_switch` in the simulator. Both were seen to fail without the fix.
+`a_node_that_had_no_link_when_it_was_paused_looks_for_its_peer` and `a_paused_leader_that_has_not_heard_of_its_followers_switch_looks_for_its_peer` in the simulator. Both were seen to fail without the fix.
 `a_node_that_has_sold_since_the_cut_has_nothing_to_wait_for_when_it_wakes` holds the exception. Both original cases now read the new data, and the pair stays connected.
 
 ## Changed tests

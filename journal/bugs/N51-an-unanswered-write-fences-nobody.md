@@ -17,7 +17,7 @@ Those that have made way are fenced before the write leaves the node, and the wr
 
 ## Tests
 
-`so_it_is_if_that_client_or_its_node_dies_before_the_reply` in the simulator ends the client, or its node, at each of 40 steps, on either side. It was seen to fail without the fix. The original case now refuses the first client.
+`a_holder_that_is_away_is_fenced_if_the_new_client_or_its_node_dies_before_the_reply` in the simulator ends the client, or its node, at each of 40 steps, on either side. It was seen to fail without the fix. The original case now refuses the first client.
 
 ## Cost
 

@@ -28,12 +28,12 @@ A newer write could at first pass a trial, which was [N119](N119-a-guests-second
 
 ## Tests
 
-`nor_does_a_guests_first_write_if_the_power_fails_before_its_reply` was expected to fail, and now passes. `wherever_a_guests_first_writes_are_cut_off` moves the fault through both round trips. With trials switched off, both fail with a divergence.
+`a_guests_first_write_makes_no_divergence_if_the_power_fails_before_its_reply` was expected to fail, and now passes. `wherever_a_guests_first_writes_are_cut_off` moves the fault through both round trips. With trials switched off, both fail with a divergence.
 `a_guests_first_sale_does_not_pass_for_a_write_in_flight_when_its_machine_goes_back` holds that an acknowledged write still counts. It guards the fix, so it passes without trials, and fails if a trial is acknowledged without its second try.
 
 `a_write_that_fails_for_want_of_the_memo_makes_no_divergence`, with a memo that hangs and one that fails. It fails without the fix.
 `a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one` holds the second part. It was not run on the first version.
-The second version met again even when the disk was back, and then wrote alone; `nor_is_it_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other` fails on it.
+The second version met again even when the disk was back, and then wrote alone; `a_first_write_is_not_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other` fails on it.
 
 ## Cost
 

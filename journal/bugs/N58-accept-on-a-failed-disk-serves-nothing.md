@@ -17,7 +17,7 @@ It asks only for those that no later one stands for (`misses`).
 
 ## Tests
 
-`memo::also_if_it_had_a_write_in_flight_at_the_cut`, in the simulator, fails without the fix.
+`memo::accept_lets_a_guest_serve_although_it_had_a_write_in_flight_at_the_cut`, in the simulator, fails without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The new store takes over the entries that had happened, and the count of missed 
 
 ## Tests
 
-`audit::decisions_that_wait_for_the_log_outlast_the_data_disk` fails without the fix, and `and_a_power_loss_as_soon_as_attach_has_answered` without that wait. The original case passes.
+`audit::decisions_that_wait_for_the_log_outlast_the_data_disk` fails without the fix, and `a_release_in_the_memo_outlasts_a_power_loss_as_soon_as_attach_has_answered` without that wait. The original case passes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ An `attach` beside a disk that hangs makes the process one that dumps no core, s
 
 ## Tests
 
-`hangs::and_one_that_crashed` fails without the fix. The original case passes.
+`hangs::a_crashed_node_restarts_while_the_replaced_disk_still_hangs` fails without the fix. The original case passes.
 
 ## Cost
 

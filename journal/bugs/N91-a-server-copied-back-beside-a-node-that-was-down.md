@@ -18,7 +18,7 @@ The hello names copied files (`moved_to`) until a peer has vouched for them or a
 
 ## Tests
 
-`so_is_one_that_was_copied_back_from_a_time_when_that_node_was_down_already` fails without the fix, and both original cases pass. `files_that_are_moved_beside_a_running_peer_are_no_loss_even_if_that_restarts_later` guards against a false alarm.
+`a_server_copied_back_from_when_its_peer_was_down_already_is_a_loss` fails without the fix, and both original cases pass. `files_that_are_moved_beside_a_running_peer_are_no_loss_even_if_that_restarts_later` guards against a false alarm.
 
 ## Cost
 

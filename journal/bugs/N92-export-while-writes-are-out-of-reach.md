@@ -17,7 +17,7 @@ A running node also replaces no file during `WRITES_OUT_OF_REACH`, as a stopped 
 
 ## Tests
 
-`nor_while_they_are_out_of_reach_and_the_depot_sells_on` fails without the fix, and the original case passes.
+`no_backup_is_replaced_while_lost_sales_are_out_of_reach_and_the_depot_sells_on` fails without the fix, and the original case passes.
 
 ## Cost
 

@@ -21,7 +21,7 @@ This first let both nodes go at once ([N118](N118-both-nodes-let-go-of-their-fil
 
 ## Tests
 
-In `hangs.rs`: `a_hung_disk_that_answers_once_it_has_been_taken_away_is_not_taken_back`, `nor_does_a_level_node_go_on_with_a_disk_that_works_and_was_taken_away` and `files_that_were_deleted_are_kept_open_until_the_peer_has_their_sales`. All fail without the fix.
+In `hangs.rs`: `a_hung_disk_that_answers_once_it_has_been_taken_away_is_not_taken_back`, `a_level_node_does_not_go_on_with_a_disk_that_works_and_was_taken_away` and `files_that_were_deleted_are_kept_open_until_the_peer_has_their_sales`. All fail without the fix.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A copy that gives up its surroundings does not ask. That must work in a cut, whe
 
 ## Tests
 
-`a_block_that_has_rotted_unread_on_the_peer_is_mended_for_good_before_a_volume_is_emptied`, `the_volume_is_kept_if_that_block_cannot_be_mended_yet` and `such_a_block_is_mended_before_a_replica_is_given_up_too`. Each fails without the fix. `a_peer_that_is_slow_to_read_costs_errors_only_until_it_has` holds the bound on the wait.
+`a_block_that_has_rotted_unread_on_the_peer_is_mended_for_good_before_a_volume_is_emptied`, `the_volume_is_kept_if_that_block_cannot_be_mended_yet` and `an_unreadable_block_is_mended_before_a_replica_is_given_up`. Each fails without the fix. `a_peer_that_is_slow_to_read_costs_errors_only_until_it_has` holds the bound on the wait.
 
 **Changed test.** `empty_does_not_forget_the_sales_that_were_made_through_the_peer` cut the link in the same instant as it gave the command. It now cuts it in the turn in which the volume is emptied, which is the moment that it is about.
 

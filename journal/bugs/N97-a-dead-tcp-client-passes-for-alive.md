@@ -25,7 +25,7 @@ Every TCP client is now in doubt at all times. **It is known to have been there 
 
 ## Tests
 
-`the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late`, `nor_does_that_of_one_that_died_after_it_had_asked_to_disconnect` and `nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block` have real processes, and fail on 72656f3.
+`the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late`, `the_write_of_a_client_that_died_after_asking_to_disconnect_does_not_land_late` and `a_small_write_that_waited_for_a_slow_disk_to_read_its_block_does_not_land_late` have real processes, and fail on 72656f3.
 `live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses` holds the other side, and `unseen.rs` has unit tests. Both original cases now lose nothing. The simulator has no TCP.
 
 ## Cost

@@ -19,7 +19,7 @@ A decision cannot be taken back, since its commit may yet arrive. So the command
 
 ## Tests
 
-In `hangs.rs`: `an_export_whose_disk_hangs_under_it_says_so` and `so_does_a_promotion_which_takes_effect_once_the_disk_is_back`. Both fail without the fix.
+In `hangs.rs`: `an_export_whose_disk_hangs_under_it_says_so` and `a_promotion_whose_disk_hangs_says_so_and_takes_effect_once_that_is_back`. Both fail without the fix.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The node now refuses to freeze its volume until that loss is shown.
 ## Tests
 
 `export::a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted` fails without the fix.
-So do `export::nor_does_one_that_has_lost_its_memo_and_is_stopped`, and the simulator's `no_image_is_given_while_a_loss_has_been_found_and_is_not_yet_shown`.
+So do `export::a_stopped_node_that_has_lost_its_memo_replaces_no_image`, and the simulator's `no_image_is_given_while_a_loss_has_been_found_and_is_not_yet_shown`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A machine that is restored with its memory takes that flag back with it. The siz
 
 ## Tests
 
-`losses::a_loss_is_not_understated_if_the_writers_memo_is_a_backup` was expected to fail, and now passes. `nor_is_it_if_that_backup_has_run` was seen to fail without the fix. Both are in the simulator.
+`losses::a_loss_is_not_understated_if_the_writers_memo_is_a_backup` was expected to fail, and now passes. `a_loss_is_not_understated_if_the_writers_memo_is_a_backup_that_has_run` was seen to fail without the fix. Both are in the simulator.
 
 ## Cost
 

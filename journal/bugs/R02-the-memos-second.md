@@ -23,7 +23,7 @@ A rollback of writes that were acknowledged during that alarm can go unnoticed. 
 
 ## Tests
 
-- Simulator: `a_data_disk_that_goes_back_by_one_lone_sale_serves_nothing_and_the_loss_is_reported`, `one_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer`, `while_the_memos_syncs_hang_a_rollback_is_still_found_if_the_machine_stays_up`,
+- Simulator: `a_data_disk_that_goes_back_by_one_lone_sale_serves_nothing_and_the_loss_is_reported`, `a_data_disk_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer`, `while_the_memos_syncs_hang_a_rollback_is_still_found_if_the_machine_stays_up`,
   `a_power_loss_at_any_moment_of_a_sale_is_not_taken_for_a_rollback`, `a_memo_that_fails_holds_up_no_sale_to_a_working_disk_and_raises_an_alarm`, `a_pause_is_not_taken_for_a_memo_that_is_late`.
 - Real processes: `a_data_disk_that_goes_back_by_one_lone_sale_is_a_loss_even_after_a_power_loss`, `a_holder_is_not_served_from_a_data_disk_that_went_back_by_one_mirrored_sale`, `the_memo_finds_out_a_rollback_of_the_data_alone`.
 - The file: `memos_that_are_written_during_a_sync_spare_that_one_and_the_last_that_is_durable`.

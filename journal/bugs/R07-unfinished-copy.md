@@ -25,7 +25,7 @@ A gap in files that have not moved, which the sample misses, is ordinary damage:
 ## Tests
 
 `copied_files::a_file_that_lacks_much_of_its_data_is_refused_whatever_its_length` and `copied_files::a_copy_that_lacks_a_few_blocks_gets_them_from_the_peer_unasked` use real processes, and fail on fd06d48. The original case passes.
-`copied_files::so_is_one_that_has_other_data_in_its_place_and_does_not_look_like_a_copy` was added for the attempt below, and was not run without the fix.
+`copied_files::a_stopped_copy_with_other_data_in_place_of_its_log_is_refused` was added for the attempt below, and was not run without the fix.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Whoever overwrites the memo and the three files of the store one by one, without
 
 ## Tests
 
-`a_backup_that_is_copied_over_the_old_files_is_recognised`, `so_is_one_that_is_copied_without_its_times` and `so_is_one_of_which_only_the_files_that_differ_are_copied`, with real processes.
+`a_backup_that_is_copied_over_the_old_files_is_recognised`, `a_backup_that_is_copied_without_its_times_is_recognised` and `a_restore_of_only_the_files_that_differ_is_recognised`, with real processes.
 
 All three fail on fd06d48. The original case now passes.
 

@@ -121,7 +121,7 @@ fn a_partition_table_is_known_on_new_servers_that_had_run_before_they_got_the_di
 }
 
 #[test]
-fn but_another_depots_disk_that_was_put_in_by_mistake_leaves_the_volume_shared() {
+fn another_depots_disk_that_was_put_in_by_mistake_leaves_the_volume_shared() {
     let (other, pair) = (partitioned_pair(), depot().size_bytes(SIZE).start());
     Record::written(&pair.a, 0..1);
     pair.a.stop();

@@ -339,12 +339,12 @@ fn a_release_that_waits_in_the_memo_outlasts_a_restore() {
 
 /// N135: the empty disk sets the memo's count of entries back, so the backup seems to know better.
 #[test]
-fn so_it_does_if_an_empty_disk_was_tried_first() {
+fn a_release_in_the_memo_outlasts_a_restore_if_an_empty_disk_was_tried_first() {
     assert_eq!(releases_after_a_restore(true), 1);
 }
 
 #[test]
-fn and_a_power_loss_as_soon_as_attach_has_answered() {
+fn a_release_in_the_memo_outlasts_a_power_loss_as_soon_as_attach_has_answered() {
     wait_for_turn();
     let (old, new) = (FaultyDisk::new(), FaultyDisk::slow());
     let pair = crate::failed_disk::with_data_in(depot().cuttable(), Side::A, &old.join("data"));

@@ -89,7 +89,7 @@ fn a_copy_that_stopped_within_the_log_is_refused() {
 
 /// As when `dd` of the whole device, onto one that has been used, stops half way.
 #[test]
-fn so_is_one_that_has_other_data_in_its_place_and_does_not_look_like_a_copy() {
+fn a_stopped_copy_with_other_data_in_place_of_its_log_is_refused() {
     let (pair, _, path) = stopped_with(8192);
     let file = File::options().write(true).open(&path).unwrap();
     file.write_all_at(&vec![0xdd; 24 << 20], 12 * MIB).unwrap();

@@ -275,7 +275,7 @@ fn damage_to_the_last_commit_costs_only_that_block_and_is_reported() {
 
 /// L21. A reply waits for the standby's memo too, which therefore names that commit.
 #[test]
-fn so_does_damage_to_the_standbys_last_commit() {
+fn damage_to_the_standbys_last_commit_costs_only_that_block() {
     let pair = depot().config("peer_search = '100ms'").start();
     let (mut record, mut tried) = (Record::written(&pair.a, 0..64), 0);
     wait_until("five kills have left the last commit without a voucher", || {

@@ -130,7 +130,7 @@ fn a_stopped_node_that_is_behind_exports_only_as_a_salvage() {
 }
 
 #[test]
-fn so_does_one_whose_disk_is_outdated_or_may_be_until_that_is_accepted() {
+fn a_node_whose_disk_is_outdated_or_may_be_exports_only_as_a_salvage() {
     for keeps_memo in [true, false] {
         let pair = depot().start();
         let old = Record::written(&pair.a, 0..100);
@@ -324,7 +324,7 @@ fn no_backup_is_replaced_while_it_may_have_the_sales_that_are_reported_lost() {
 }
 
 #[test]
-fn nor_while_they_are_out_of_reach_and_the_depot_sells_on() {
+fn no_backup_is_replaced_while_lost_sales_are_out_of_reach_and_the_depot_sells_on() {
     let pair = Servers::start(depot());
     let mut record = Record::written(&pair.b, 0..100);
     pair.separate();
@@ -356,7 +356,7 @@ fn a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted() {
 
 /// Its start may not have noticed that yet, and a memo that has been made anew does not end it.
 #[test]
-fn nor_does_one_that_has_lost_its_memo_and_is_stopped() {
+fn a_stopped_node_that_has_lost_its_memo_replaces_no_image() {
     for is_damaged in [false, true] {
         let pair = depot().start();
         let record = Record::written(&pair.a, 0..10);

@@ -239,7 +239,7 @@ fn a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing() {
 }
 
 #[test]
-fn nor_is_one_that_holds_a_replica_or_a_copy_whose_age_only_one_node_gives() {
+fn a_pair_with_a_replica_or_a_copy_whose_age_only_one_node_gives_needs_attention() {
     let fleet = Fleet::new();
     let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));
     diverge_by_turns(&york, 0..10, 5..20);
@@ -469,7 +469,7 @@ fn an_open_loss_ranks_above_a_divergence_which_can_still_be_resolved() {
 
 /// `resolve` must not take the higher rank to mean that there is nothing to do.
 #[test]
-fn and_above_one_that_is_still_to_come() {
+fn an_open_loss_ranks_above_a_divergence_that_is_still_to_come() {
     let fleet = Fleet::new();
     let pair = pair_with_a_loss(&fleet);
     for node in pair.nodes() {

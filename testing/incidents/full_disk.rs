@@ -151,13 +151,13 @@ fn takes_the_room_that_it_shows_after_a_restart(disk: &Mount, overwritten_mib: u
 }
 
 #[test]
-fn such_a_disk_takes_the_room_that_it_shows_after_a_restart() {
+fn a_full_disk_takes_the_room_that_it_shows_after_a_restart() {
     wait_for_turn();
     takes_the_room_that_it_shows_after_a_restart(&Mount::small(384 * MIB), 200);
 }
 
 #[test]
-fn so_does_one_with_xfs() {
+fn a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart() {
     wait_for_turn();
     takes_the_room_that_it_shows_after_a_restart(&Mount::small_xfs(448 * MIB), 1500);
 }

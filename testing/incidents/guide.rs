@@ -163,7 +163,7 @@ fn the_guide_brings_the_lone_sales_of_a_sound_data_disk_back_on_a_new_server() {
 }
 
 #[test]
-fn and_both_versions_if_the_other_node_has_sold_too() {
+fn the_guide_brings_both_versions_back_on_a_new_server_if_the_other_node_has_sold_too() {
     let pair = Servers::start(depot());
     Record::written(&pair.a, 0..100);
     pair.separate();

@@ -237,17 +237,17 @@ fn a_node_restarts_while_the_disk_that_was_replaced_still_hangs() {
 }
 
 #[test]
-fn so_does_one_that_was_killed() {
+fn a_killed_node_restarts_while_the_replaced_disk_still_hangs() {
     restart_beside_a_replaced_disk(depot(), Signal::KILL);
 }
 
 #[test]
-fn and_one_that_crashed() {
+fn a_crashed_node_restarts_while_the_replaced_disk_still_hangs() {
     restart_beside_a_replaced_disk(depot(), Signal::ABORT);
 }
 
 #[test]
-fn and_one_that_serves_over_tcp() {
+fn a_node_that_serves_over_tcp_restarts_while_the_replaced_disk_still_hangs() {
     restart_beside_a_replaced_disk(depot().nbd_over_tcp(), Signal::KILL);
 }
 
@@ -295,12 +295,12 @@ fn a_daemon_that_is_killed_on_a_hung_disk_lets_go_of_its_clients_and_ports() {
 }
 
 #[test]
-fn so_does_one_whose_disk_is_served_by_threads() {
+fn a_daemon_with_disk_threads_that_is_killed_on_a_hung_disk_lets_go_of_its_ports() {
     end_on_a_hung_disk("disk_engine = 'threads'", Signal::KILL);
 }
 
 #[test]
-fn and_one_that_crashes_there() {
+fn a_daemon_that_crashes_on_a_hung_disk_lets_go_of_its_clients_and_ports() {
     end_on_a_hung_disk("", Signal::ABORT);
 }
 
@@ -371,17 +371,17 @@ fn end_on_a_hung(file: &str) {
 }
 
 #[test]
-fn one_whose_memo_hangs_lets_go_of_its_clients_but_keeps_the_next_daemon_out() {
+fn a_killed_daemon_whose_memo_hangs_lets_go_of_its_clients_but_keeps_the_next_out() {
     end_on_a_hung("memo");
 }
 
 #[test]
-fn and_so_does_one_whose_audit_log_hangs() {
+fn a_killed_daemon_whose_audit_log_hangs_keeps_the_next_daemon_out() {
     end_on_a_hung("audit.log");
 }
 
 #[test]
-fn but_the_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended() {
+fn a_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended() {
     wait_for_turn();
     let [old, new] = [(); 2].map(|()| Mount::small(256 * MIB));
     let pair = with_data_in(depot().config(IDLE), Side::A, &old.join("data"));
@@ -436,7 +436,7 @@ fn a_hung_disk_that_answers_once_it_has_been_taken_away_is_not_taken_back() {
 }
 
 #[test]
-fn nor_does_a_level_node_go_on_with_a_disk_that_works_and_was_taken_away() {
+fn a_level_node_does_not_go_on_with_a_disk_that_works_and_was_taken_away() {
     let place = TempDir::new().unwrap();
     let pair = with_data_in(depot().config(IDLE), Side::A, place.path());
     let record = Record::written(&pair.a, 0..10);
@@ -525,7 +525,7 @@ fn an_export_whose_disk_hangs_under_it_says_so() {
 }
 
 #[test]
-fn so_does_a_promotion_which_takes_effect_once_the_disk_is_back() {
+fn a_promotion_whose_disk_hangs_says_so_and_takes_effect_once_that_is_back() {
     wait_for_turn();
     let disk = Mount::small(256 * MIB);
     let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
@@ -570,7 +570,7 @@ fn a_decision_is_answered_only_once_the_audit_log_has_it() {
 
 /// Until then the entry is only on the other node's data disk, and a new one would never get it.
 #[test]
-fn nor_is_a_resolve_or_release_answered_before_the_other_nodes_log_has_it() {
+fn no_resolve_or_release_is_answered_before_the_other_nodes_log_has_it() {
     wait_for_turn();
     let disk = Mount::small(64 * MIB);
     let pair = depot().init();

@@ -313,7 +313,7 @@ fn the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late() {
 }
 
 #[test]
-fn nor_does_that_of_one_that_died_after_it_had_asked_to_disconnect() {
+fn the_write_of_a_client_that_died_after_asking_to_disconnect_does_not_land_late() {
     die_in_a_pause([Side::B, Side::A, Side::A], |_, mut client| {
         // So the node is awake, and reads the end at once.
         wait_until_taken(&mut client);
@@ -322,7 +322,7 @@ fn nor_does_that_of_one_that_died_after_it_had_asked_to_disconnect() {
 }
 
 #[test]
-fn nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block() {
+fn a_small_write_that_waited_for_a_slow_disk_to_read_its_block_does_not_land_late() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
     let depot = depot().dir(Side::A, disk.join("node")).cuttable().nbd_over_tcp();
@@ -348,7 +348,7 @@ fn nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block() {
 
 /// The write is read only after the resync, so the newer one has never come through the feed.
 #[test]
-fn nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one() {
+fn a_write_that_waited_for_the_quota_during_a_resync_does_not_land_late() {
     let pair = depot().cuttable().nbd_over_tcp().start();
     let (mut client, mut heir) = (pair.b.client(), pair.a.client());
     let (large, block) = (Request::Read { offset: 0, length: 32 << 20 }, 10_000);
@@ -453,7 +453,7 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
 
 /// The same load on Unix sockets shows what the machine can do at that time.
 #[test]
-fn nor_do_they_starve_a_bystander_after_short_stalls() {
+fn tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls() {
     let pairs = [depot().nbd_over_tcp().start(), depot().start()];
     let (is_over, sales) = (&AtomicBool::new(false), <[[AtomicU64; 2]; 2]>::default());
     let mut rounds = [Vec::new(), Vec::new()];

@@ -94,7 +94,7 @@ fn writes_made_alone_in_a_cut_are_a_loss_on_both_nodes_when_their_disk_is_replac
 }
 
 #[test]
-fn so_are_writes_made_alone_while_the_peers_disk_was_out() {
+fn writes_made_alone_while_the_peers_disk_was_out_are_a_loss_once_their_disk_goes() {
     lone_writes_are_missed(
         |pair| {
             pair.data_disk(B).set_health(Health::Failing);

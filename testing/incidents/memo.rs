@@ -42,7 +42,7 @@ fn a_node_that_sold_through_its_peer_and_restarts_alone_does_not_answer_from_its
 }
 
 #[test]
-fn nor_does_it_answer_from_its_old_disk_after_a_power_loss() {
+fn a_node_that_sold_through_its_peer_does_not_answer_from_its_old_disk_after_a_power_loss() {
     sales_through_the_peer_are_not_undone(|pair| {
         pair.lose_power(&[B], || ());
         pair.b.start();
@@ -170,7 +170,7 @@ fn a_node_whose_memo_fails_with_its_data_refuses_writes_and_serves_nothing_stale
 }
 
 #[test]
-fn so_does_one_whose_memo_hangs_with_its_data() {
+fn a_node_whose_memo_hangs_with_its_data_refuses_writes_and_serves_nothing_stale() {
     refuses_writes_and_serves_nothing_stale(Health::Hung);
 }
 
@@ -247,7 +247,7 @@ fn a_spare_disk_that_was_used_later_at_another_depot_does_not_outrank_the_memo()
 }
 
 #[test]
-fn nor_does_the_nodes_own_backup_that_was_tried_out_on_a_spare_machine() {
+fn a_backup_that_was_tried_out_on_a_spare_machine_does_not_outrank_the_memo() {
     let [pair, spare] = [(); 2].map(|()| depot().config("peer_search = '100ms'").start());
     spare.nodes().into_iter().for_each(|node| node.stop());
     Record::written(&pair.a, 0..64);
@@ -281,7 +281,7 @@ fn fence_this_process_and_a_qemu(pair: &Pair) -> Qemu {
 /// The spare machine is this one, with the memo and the log of the snapshot. So the files are the same
 /// ones, as those of a cloned disk are.
 #[test]
-fn nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were() {
+fn a_cloned_disk_does_not_outrank_the_memo_or_change_the_fences_and_the_log() {
     let pair = depot().config("access = 'exclusive'\npeer_search = '100ms'").start();
     let mut record = Record::written(&pair.a, 0..64);
     let (clone, own) = (snapshot(&pair, &pair.a), pair.scratch().join("own"));
@@ -389,7 +389,7 @@ fn start_times(node: &Node, times: usize) {
 }
 
 #[test]
-fn so_it_does_however_often_that_server_has_been_started() {
+fn an_old_disk_keeps_its_fences_and_losses_however_often_its_rebuilt_server_has_started() {
     let (pair, _idle, fenced) = depot_with_much_to_remember();
     let disk = pair.scratch().join("disk");
     copy_dir(&data_dir(&pair.a), &disk);
@@ -444,7 +444,7 @@ fn a_holder_that_only_the_old_disk_knows_does_not_come_back_with_its_stale_cache
 
 /// N159.
 #[test]
-fn nor_does_it_come_back_to_a_rebuilt_server_whose_peer_saw_it() {
+fn a_stale_holder_does_not_come_back_to_a_rebuilt_server_whose_peer_saw_it() {
     let pair = exclusive_depot();
     let mut holder = pair.a.client();
     holder.write(100 * BLOCK, &[9; 4096]).unwrap();
@@ -494,7 +494,7 @@ fn a_fence_that_an_old_disk_brings_is_in_the_audit_log_once() {
 }
 
 #[test]
-fn but_no_eviction_is_logged_on_a_volume_that_is_not_exclusive() {
+fn no_eviction_is_logged_on_a_volume_that_is_not_exclusive() {
     let pair = depot().config("access = 'auto'\npeer_search = '100ms'").start();
     put_in_a_disk_that_knows_a_writer(&pair, |audit| {
         assert_eq!(pair.a.status()["fenced"], serde_json::json!([]));
@@ -520,7 +520,7 @@ fn a_disk_of_another_volume_brings_its_fences_and_losses_only_once_it_is_accepte
 }
 
 #[test]
-fn but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss() {
+fn a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss() {
     let (pair, _idle, _) = depot_with_much_to_remember();
     let disk = pair.scratch().join("disk");
     copy_dir(&data_dir(&pair.a), &disk);
@@ -555,7 +555,7 @@ fn restore_a_lifted_fence_after(starts: usize) -> (Pair, Qemu, String) {
 
 /// The backup's run is the oldest that the memo remembers.
 #[test]
-fn nor_does_one_from_many_starts_ago() {
+fn a_backup_from_many_starts_ago_brings_back_no_lifted_fence_or_accepted_loss() {
     let (pair, _idle, _) = restore_a_lifted_fence_after(KEPT_RUNS - 1);
     assert_eq!(pair.a.status()["fenced"], serde_json::json!([]));
 }

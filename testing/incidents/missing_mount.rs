@@ -37,7 +37,7 @@ fn a_node_does_not_start_into_the_bare_directory() {
 }
 
 #[test]
-fn nor_is_that_attached_but_a_new_disk_is() {
+fn attach_refuses_the_bare_directory_and_takes_a_new_disk() {
     let pair = Servers::start(depot());
     let record = Record::written(&pair.a, 0..100);
     pair.fail_disk(B);
@@ -54,7 +54,7 @@ fn nor_is_that_attached_but_a_new_disk_is() {
 }
 
 #[test]
-fn nor_does_it_follow_a_link_under_a_missing_mount() {
+fn a_node_does_not_follow_a_link_under_a_missing_mount() {
     let scratch = tempfile::tempdir().unwrap();
     let place = scratch.path().join("disk");
     let disk = twinvol_drill::disk::Disk::new(&place).unwrap();

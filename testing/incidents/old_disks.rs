@@ -284,7 +284,7 @@ fn a_backup_that_is_copied_over_the_old_files_is_recognised() {
 }
 
 #[test]
-fn so_is_one_that_is_copied_without_its_times() {
+fn a_backup_that_is_copied_without_its_times_is_recognised() {
     is_recognised_when_copied_over(|from, to| {
         tool("cp", &["--recursive", &format!("{}/.", text(from)), text(to)]);
     });
@@ -316,7 +316,7 @@ fn a_restore_that_has_touched_only_the_log_is_recognised() {
 
 /// As `rsync --archive --inplace` does.
 #[test]
-fn so_is_one_of_which_only_the_files_that_differ_are_copied() {
+fn a_restore_of_only_the_files_that_differ_is_recognised() {
     is_recognised_when_copied_over(|from, to| {
         tool("touch", &["--date=yesterday", text(&from.join("data/blocks"))]);
         for name in written_files() {
@@ -337,12 +337,12 @@ pub(crate) fn write_over(from: &std::path::Path, to: &std::path::Path) {
 pub(crate) const A_WHILE: Duration = Duration::from_millis(1100);
 
 #[test]
-fn so_is_one_of_which_only_those_are_copied_and_without_their_times() {
+fn a_restore_of_only_the_files_that_differ_without_their_times_is_recognised() {
     is_recognised_when_copied_over(write_over);
 }
 
 #[test]
-fn so_is_one_that_keeps_the_times_of_the_memo_and_of_no_other_file() {
+fn a_restore_that_keeps_only_the_memos_times_is_recognised() {
     is_recognised_when_copied_over(|from, to| {
         write_over(from, to);
         tool("cp", &["--archive", text(&from.join("memo")), text(&to.join("memo"))]);
@@ -396,7 +396,7 @@ fn is_reported(pair: &Pair, restore: impl Fn(&std::path::Path, &std::path::Path)
 
 /// N149. The memo has a disk of its own, and not even a reboot hints at the power loss.
 #[test]
-fn so_is_one_that_follows_a_power_loss_and_skips_the_stamp() {
+fn a_server_that_is_written_over_after_a_power_loss_without_its_stamp_is_a_loss() {
     let disk = UnbackedDisk::new();
     let pair = with_the_memo_at(&disk.join("memo"));
     // Or the power loss would leave the new stamp empty.
@@ -408,7 +408,7 @@ fn so_is_one_that_follows_a_power_loss_and_skips_the_stamp() {
 }
 
 #[test]
-fn so_is_one_that_keeps_the_time_of_the_stamp_and_of_no_other_file() {
+fn a_restore_that_keeps_only_the_stamps_time_is_found_out() {
     is_reported(&depot().config("peer_search = '100ms'").start(), |from, to| {
         write_over(from, to);
         tool("cp", &["--archive", text(&from.join("memo-stamp")), text(to)]);
@@ -445,7 +445,7 @@ fn a_stamp_still_counts_under_another_mount_of_a_file_system_that_has_stayed_mou
 }
 
 #[test]
-fn so_is_one_that_keeps_the_times_of_those_two_and_of_no_other_file() {
+fn a_restore_that_keeps_only_the_times_of_the_memo_and_the_stamp_is_recognised() {
     is_recognised_when_copied_over(|from, to| {
         write_over(from, to);
         for name in ["memo", "memo-stamp"] {
@@ -514,14 +514,14 @@ fn a_stopped_nodes_memo_that_is_touched_alone_is_no_backup() {
 }
 
 #[test]
-fn one_that_is_touched_with_its_stamp_or_moved_does_not_stop_the_sales() {
+fn a_memo_that_is_touched_with_its_stamp_or_moved_does_not_stop_the_sales() {
     sells_on_after("chmod u+r memo memo-stamp");
     sells_on_after("mkdir moved; mv memo moved; ln -s moved/memo .");
 }
 
 /// N173: the stamp that stayed behind the link tells.
 #[test]
-fn nor_is_a_moved_memo_a_loss_beside_a_node_that_was_down() {
+fn a_moved_memo_is_no_loss_beside_a_node_that_was_down() {
     let (pair, record) = sells_on_after("mkdir moved; mv memo moved; ln -s moved/memo .");
     pair.a.start();
     pair.wait_for("connected");
@@ -683,7 +683,7 @@ fn files_that_are_touched_under_a_running_node_are_no_backup() {
 }
 
 #[test]
-fn nor_are_they_if_both_nodes_are_stopped_at_once() {
+fn touched_files_are_no_backup_if_both_nodes_are_stopped_at_once() {
     let pair = depot().start();
     let record = Record::written(&pair.a, 0..10);
     pair.nodes().iter().for_each(|node| wait_for_rest(node));
@@ -698,7 +698,7 @@ fn nor_are_they_if_both_nodes_are_stopped_at_once() {
 }
 
 #[test]
-fn nor_is_an_idle_nodes_blocks_file_that_is_touched_alone() {
+fn an_idle_nodes_blocks_file_that_is_touched_alone_is_no_backup() {
     let pair = depot().start();
     let record = Record::written(&pair.a, 0..10);
     for node in pair.nodes() {

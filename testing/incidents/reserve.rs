@@ -49,7 +49,7 @@ fn a_replica_that_does_not_fit_leaves_the_room_to_sales() {
 }
 
 #[test]
-fn nor_does_one_take_the_room_of_a_node_that_is_behind_and_then_cut_off_again() {
+fn no_replica_takes_the_room_of_a_node_that_is_behind_and_then_cut_off_again() {
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
     let (pair, on_a) = far_apart(&disk);

@@ -116,7 +116,7 @@ fn pausing_relay(far_end: String) -> String {
 
 /// The disks are in memory, since a node whose own disk is as slow as that link rightly stays.
 #[test]
-fn so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece() {
+fn a_single_writer_goes_on_alone_behind_a_relay_that_pauses_after_each_piece() {
     let disks = tempfile::TempDir::new_in("/dev/shm").unwrap();
     let on_disk = |builder: Builder, side: Side| builder.dir(side, disks.path().join(side.name()));
     let pair = Side::BOTH.into_iter().fold(depot().size_bytes(16 * MIB), on_disk).init();

@@ -22,7 +22,7 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
-fn so_do_schedules_full_of_restores() {
+fn schedules_full_of_restores_keep_every_promise() {
     let report = runner::run(SEEDS, threads(), |seed| Kind::Restores.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --restores"));
     assert!(failures.is_empty(), "{failures}");
@@ -31,7 +31,7 @@ fn so_do_schedules_full_of_restores() {
 
 /// These are long, so there are fewer.
 #[test]
-fn so_do_schedules_full_of_switches() {
+fn schedules_full_of_switches_keep_every_promise() {
     let report = runner::run(0..600, threads(), |seed| Kind::Switches.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --switches"));
     assert!(failures.is_empty(), "{failures}");
@@ -39,7 +39,7 @@ fn so_do_schedules_full_of_switches() {
 }
 
 #[test]
-fn so_do_schedules_on_an_exclusive_volume() {
+fn schedules_on_an_exclusive_volume_keep_every_promise() {
     let report = runner::run(0..2000, threads(), |seed| Kind::Holds.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --holds"));
     assert!(failures.is_empty(), "{failures}");
@@ -47,7 +47,7 @@ fn so_do_schedules_on_an_exclusive_volume() {
 }
 
 #[test]
-fn so_do_schedules_that_strike_into_each_recovery() {
+fn schedules_that_strike_into_each_recovery_keep_every_promise() {
     let report = runner::run(0..500, threads(), |seed| Kind::Swarm.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --swarm"));
     assert!(failures.is_empty(), "{failures}");
@@ -55,7 +55,7 @@ fn so_do_schedules_that_strike_into_each_recovery() {
 }
 
 #[test]
-fn so_do_schedules_that_leave_the_disks_full_or_broken() {
+fn schedules_that_leave_the_disks_full_or_broken_keep_every_promise() {
     let report = runner::run(0..1000, threads(), |seed| Kind::Lasting.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --lasting"));
     assert!(failures.is_empty(), "{failures}");

@@ -191,7 +191,7 @@ mod tests {
     }
 
     #[test]
-    fn they_never_stop_and_never_pass_the_cap() {
+    fn resyncs_never_stop_and_never_pass_the_cap() {
         let (mib, least_served) = storm(Budget::default(), None, 0, |_| 400);
         assert!((28..=30).contains(&mib) && least_served > 0, "{mib}");
         assert!((49..=50).contains(&storm(Budget::default(), Some(50 << 20), 0, |_| 100).0));

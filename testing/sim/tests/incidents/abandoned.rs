@@ -47,7 +47,7 @@ fn writes_that_a_client_gave_up_never_replace_those_made_since_on_the_other_node
 }
 
 #[test]
-fn nor_do_they_make_a_divergence_if_the_node_wakes_without_its_link() {
+fn abandoned_writes_make_no_divergence_if_the_node_wakes_without_its_link() {
     for (steps, (side, stall)) in (0..40).flat_map(|steps| stalls().map(move |it| (steps, it))) {
         let mut pair = filled_pair(steps);
         stall_among_writes(&mut pair, side, stall, steps);
@@ -62,7 +62,7 @@ fn nor_do_they_make_a_divergence_if_the_node_wakes_without_its_link() {
 }
 
 #[test]
-fn nor_do_they_land_late_after_a_stall_that_is_too_short_to_separate_the_nodes() {
+fn abandoned_writes_do_not_land_late_after_a_stall_too_short_to_separate_the_nodes() {
     let cut: Stall = |world, side, blocked| world.block_towards(side.peer(), blocked);
     for (side, stall) in stalls().chain([(A, cut), (B, cut)]) {
         for steps in 0..20 {

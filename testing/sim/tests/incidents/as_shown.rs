@@ -54,7 +54,7 @@ fn no_blank_volume_is_begun_beside_a_peer_with_an_old_disk() {
 }
 
 #[test]
-fn nor_by_a_half_filled_node() {
+fn no_blank_volume_is_begun_by_a_half_filled_node() {
     let mut pair = half_filled(2);
     let backup = pair.back_up(A);
     pair.restore_by_copying(&backup);
@@ -64,7 +64,7 @@ fn nor_by_a_half_filled_node() {
 }
 
 #[test]
-fn nor_beside_a_peer_whose_disk_only_hangs() {
+fn no_blank_volume_is_begun_beside_a_peer_whose_disk_only_hangs() {
     let mut pair = filled_pair(3);
     pair.empty_disk(B);
     pair.run_for(millis(3000));
@@ -79,7 +79,7 @@ fn nor_beside_a_peer_whose_disk_only_hangs() {
 }
 
 #[test]
-fn nor_before_the_node_has_looked_for_its_peer() {
+fn no_blank_volume_is_begun_before_the_node_has_looked_for_its_peer() {
     let mut pair = filled_pair(4);
     pair.empty_disk(B);
     pair.start(B);
@@ -166,7 +166,7 @@ fn the_hold_is_taken_from_the_client_that_was_shown() {
 }
 
 #[test]
-fn but_not_from_a_later_one() {
+fn the_hold_is_not_taken_from_a_later_client_than_was_shown() {
     for side in Side::BOTH {
         for (asked, whose) in [(side, Whose::Own), (side.peer(), Whose::Peers)] {
             let (mut pair, shown) = held_by(9, side);
@@ -181,7 +181,7 @@ fn but_not_from_a_later_one() {
 }
 
 #[test]
-fn nor_from_one_that_comes_after_the_link_has_failed_under_the_command() {
+fn the_hold_is_not_taken_from_a_client_that_comes_after_the_link_has_failed_under_the_command() {
     for side in Side::BOTH {
         let (mut pair, shown) = held_by(10, side);
         pair.cut_link();
@@ -194,7 +194,7 @@ fn nor_from_one_that_comes_after_the_link_has_failed_under_the_command() {
 }
 
 #[test]
-fn nor_from_one_that_was_out_of_reach_and_is_now_in_sight() {
+fn the_hold_is_not_taken_from_a_client_that_was_out_of_reach_and_is_now_in_sight() {
     let (mut pair, _) = held_by(11, A);
     let answer = pair.command(B, Command::EvictExactly(Whose::Peers, ShownClients::OutOfReach));
     assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));

@@ -197,7 +197,7 @@ fn a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash() {
 }
 
 #[test]
-fn so_does_one_that_meets_its_peer_and_writes_alone_before_the_sale_arrives() {
+fn a_rolled_back_node_that_meets_its_peer_and_then_writes_alone_loses_no_sale() {
     for side in Side::BOTH {
         let (mut pair, backup, sale) = last_sale_before_a_cut(4, side);
         pair.restore(&backup);
@@ -248,13 +248,13 @@ fn rolled_back_and_cut_off(seed: u64) -> (Pair, [(u32, WriteId); 3]) {
 }
 
 #[test]
-fn and_one_that_writes_alone_when_only_some_of_the_last_sales_have_arrived() {
+fn a_rolled_back_node_that_writes_alone_when_only_some_last_sales_have_arrived_loses_none() {
     let (pair, sales) = rolled_back_and_cut_off(14);
     write_alone_and_find(pair, A, &sales);
 }
 
 #[test]
-fn and_one_that_meets_its_peer_once_more_before_it_writes() {
+fn a_rolled_back_node_that_meets_its_peer_once_more_before_it_writes_loses_no_sale() {
     let (mut pair, sales) = rolled_back_and_cut_off(14);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
@@ -514,7 +514,7 @@ fn a_backup_does_not_bring_back_a_released_copy() {
 
 /// N170. The backup has the loser's version as its replica, under a name that nobody released.
 #[test]
-fn nor_does_the_winners_backup_from_the_divergence() {
+fn the_winners_backup_from_the_divergence_does_not_bring_back_a_released_copy() {
     let mut pair = diverged_pair(17);
     pair.run_for(millis(1500));
     let backup = pair.back_up(A);
@@ -533,7 +533,7 @@ fn nor_does_the_winners_backup_from_the_divergence() {
 }
 
 #[test]
-fn nor_does_one_from_before_the_losers_last_sale_with_or_without_its_memo() {
+fn a_backup_from_before_the_losers_last_sale_does_not_bring_back_a_released_copy() {
     for memo_goes_too in [false, true] {
         let mut pair = diverged_pair(17);
         pair.run_for(millis(1500));

@@ -21,7 +21,7 @@ fn nobody_reads_old_data_while_the_new_is_in_reach() {
 }
 
 #[test]
-fn nor_while_the_link_is_up_and_the_meeting_stalls() {
+fn nobody_reads_old_data_while_the_link_is_up_and_the_meeting_stalls() {
     for source in Side::BOTH {
         let (mut pair, target) = (filled_pair(5), source.peer());
         pair.separate();
@@ -57,7 +57,7 @@ fn a_write_through_the_peer_is_in_both_volumes_and_counts_as_written_by_neither(
 }
 
 #[test]
-fn so_it_is_no_overlap_when_either_side_later_writes_that_block_alone() {
+fn a_write_through_the_peer_is_no_overlap_when_either_side_later_writes_that_block_alone() {
     for rewriter in Side::BOTH {
         let mut pair = paused_resync(3, A);
         pair.write(B, 9);
@@ -106,7 +106,7 @@ fn a_connection_that_has_read_newer_data_is_closed_rather_than_shown_the_older()
 }
 
 #[test]
-fn one_that_has_read_only_what_the_volume_also_holds_stays_open() {
+fn a_connection_that_has_read_only_what_the_volume_also_holds_stays_open() {
     let mut pair = paused_resync(6, A);
     pair.use_client(B, 1);
     pair.read(B, 1);
@@ -118,7 +118,7 @@ fn one_that_has_read_only_what_the_volume_also_holds_stays_open() {
 }
 
 #[test]
-fn so_does_one_that_asks_for_nothing_until_the_link_is_back() {
+fn a_connection_that_asks_for_nothing_until_the_link_is_back_stays_open() {
     let mut pair = paused_resync(7, A);
     let (new, connection) = (pair.read(B, 1), pair.connection(B));
     pair.separate();

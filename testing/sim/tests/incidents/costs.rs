@@ -163,7 +163,7 @@ fn a_flap_in_a_resync_resends_only_what_changed_in_it() {
 }
 
 #[test]
-fn so_does_a_flap_while_diverged() {
+fn a_flap_while_diverged_resends_only_what_changed_in_it() {
     let mut pair = diverged_pair(4);
     Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 8));
     pair.run_for(millis(500));

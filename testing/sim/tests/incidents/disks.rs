@@ -232,7 +232,7 @@ fn an_operator_can_empty_such_a_volume_to_make_the_room() {
 }
 
 #[test]
-fn but_not_one_with_a_write_that_the_peer_lacks() {
+fn a_volume_with_a_write_that_the_peer_lacks_cannot_be_emptied() {
     let mut pair = crate::filled_with(Setup::new(10, Layout::dense(100)));
     pair.split_writing(A, &Vec::from_iter(0..100), &[1]);
     let sale = pair.read(B, 1);
@@ -244,7 +244,7 @@ fn but_not_one_with_a_write_that_the_peer_lacks() {
 }
 
 #[test]
-fn nor_one_that_holds_a_copy() {
+fn a_volume_that_holds_a_copy_cannot_be_emptied() {
     let mut pair = crate::filled_with(Setup::new(10, Layout::dense(100)));
     pair.split_writing(A, &[1], &[2]);
     let sale = pair.read(B, 2);

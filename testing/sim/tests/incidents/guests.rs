@@ -61,7 +61,7 @@ fn without_the_link_it_gives_errors_and_never_its_old_data() {
 }
 
 #[test]
-fn nor_does_it_once_its_disk_is_mended_until_it_has_caught_up_or_an_operator_accepts() {
+fn a_mended_disk_gives_no_old_data_until_it_has_caught_up_or_an_operator_accepts() {
     for accept in [false, true] {
         let (mut pair, sale) = guest_that_wrote(3);
         pair.separate();
@@ -209,7 +209,7 @@ fn a_write_that_fails_for_want_of_the_memo_makes_no_divergence() {
 }
 
 #[test]
-fn nor_does_a_guests_first_write_if_the_power_fails_before_its_reply() {
+fn a_guests_first_write_makes_no_divergence_if_the_power_fails_before_its_reply() {
     let diverges = diverges_after_a_guests_unanswered_write(|pair| {
         pair.block_towards(B, true);
         pair.begin_write(B, 1);
@@ -292,7 +292,7 @@ fn a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one() 
 }
 
 #[test]
-fn nor_is_it_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other() {
+fn a_first_write_is_not_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other() {
     for moment in 0..40 {
         let mut pair = filled_pair(13);
         pair.hang_disk(B, true);
@@ -331,7 +331,7 @@ fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
 }
 
 #[test]
-fn nor_do_those_from_before_its_host_restarted() {
+fn a_guests_writes_from_before_its_host_restarted_overtake_none_of_its_later_ones() {
     let (mut pair, _) = guest_that_wrote(15);
     pair.cut_link();
     pair.power_cycle(A);
@@ -347,7 +347,7 @@ fn nor_do_those_from_before_its_host_restarted() {
 /// N133.
 #[test]
 #[should_panic = "the host's clients never wrote that block"]
-fn nor_do_they_if_its_host_has_written_other_blocks_and_restarted() {
+fn a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted() {
     let (mut pair, _) = guest_that_wrote(15);
     pair.write(A, 3);
     pair.power_cycle(A);
@@ -358,7 +358,7 @@ fn nor_do_they_if_its_host_has_written_other_blocks_and_restarted() {
 
 /// A long trim goes in pieces, and its last comes after the switch.
 #[test]
-fn nor_do_those_that_its_switch_brings_back() {
+fn writes_that_a_guests_switch_brings_back_overtake_none_of_its_later_ones() {
     let mut setup = Setup::new(16, Layout::dense(200));
     setup.config.store.batch_entries = 1;
     let mut pair = filled_with(setup);

@@ -126,7 +126,7 @@ fn a_divergence_in_which_one_side_stands_still_is_never_taken_for_an_old_disk() 
 
 /// So many meetings in a row come to nothing that each node forgets what its replica stands for.
 #[test]
-fn nor_is_any_sale_lost_if_most_of_those_meetings_are_cut_short() {
+fn a_divergence_with_an_idle_side_loses_no_sale_if_most_meetings_are_cut_short() {
     let mut pair = forgetful_pair(4);
     pair.split_writing(A, &[8], &[9]);
     for flap in 0..1000 {
@@ -200,7 +200,7 @@ fn a_backup_from_beyond_the_history_is_left_to_an_operator() {
 
 /// Most meetings end before a replica is begun, so only the volumes name the idle side's last write.
 #[test]
-fn nor_is_one_whose_meetings_come_to_nothing() {
+fn a_long_divergence_whose_meetings_come_to_nothing_keeps_both_versions() {
     for side in Side::BOTH {
         let mut pair = forgetful_pair(8);
         pair.split_writing(A, &[8], &[9]);

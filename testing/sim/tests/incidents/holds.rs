@@ -102,7 +102,7 @@ fn an_evicted_client_may_reconnect_but_never_writes_until_it_is_unfenced() {
 
 /// Its write then came back from the leader, and used to make it the holder, fenced as it was.
 #[test]
-fn so_is_one_that_is_back_after_its_grace_period_with_a_write_on_the_link() {
+fn an_evicted_client_that_is_back_late_with_a_write_on_the_link_stays_fenced() {
     for side in Side::BOTH {
         let mut pair = held_by(12, side);
         pair.close_connection(side);
@@ -380,7 +380,7 @@ fn a_restart_after_an_empty_disk_has_been_met_is_no_loss() {
 }
 
 #[test]
-fn nor_is_another_empty_disk_whose_node_remembers_that_it_wrote_nothing() {
+fn a_second_empty_disk_is_no_loss_if_its_node_remembers_that_it_wrote_nothing() {
     let mut pair = Pair::level(10);
     pair.write(A, 1);
     pair.empty_disk(B);
@@ -410,7 +410,7 @@ fn a_new_machine_is_reported_by_a_node_that_was_killed_as_it_noticed_the_cut() {
 }
 
 #[test]
-fn but_a_new_machine_is_until_it_is_accepted() {
+fn a_new_machine_is_a_possible_loss_until_it_is_accepted() {
     let mut pair = filling(10);
     pair.until(|world| world.node(A).unwrap().is_at_rest());
     pair.kill(A);

@@ -151,7 +151,7 @@ fn a_writer_that_keeps_crashing_needs_no_operator_and_each_write_that_it_lost_is
 }
 
 #[test]
-fn so_does_one_that_meets_its_peer_and_is_cut_off_before_that_write_comes_back() {
+fn a_crashed_writer_that_is_cut_off_before_its_lost_write_comes_back_needs_no_operator() {
     let mut pair = filled_pair(8);
     let write = crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
     pair.limit_resync(Some(0));
@@ -163,7 +163,7 @@ fn so_does_one_that_meets_its_peer_and_is_cut_off_before_that_write_comes_back()
 }
 
 #[test]
-fn such_a_copy_counts_only_the_blocks_that_were_in_flight() {
+fn a_crashed_writers_copy_counts_only_the_blocks_that_were_in_flight() {
     let mut pair = Pair::level_with(Setup::new(13, Layout::wide()));
     pair.write(A, 0);
     crash_with_a_write_only_on_the_peer(&mut pair, A, 0);

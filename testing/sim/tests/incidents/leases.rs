@@ -38,7 +38,7 @@ fn a_node_behind_a_link_that_is_backed_up_does_not_stay_connected() {
 
 /// The pause is too short for the node to give up the link by itself.
 #[test]
-fn nor_does_one_that_stood_still_through_a_reset() {
+fn a_node_that_stood_still_through_a_reset_does_not_stay_connected() {
     for (side, pause) in [(A, 300), (B, 450), (A, 590)] {
         let mut pair = Pair::level(2);
         pair.pause(side.peer(), true);

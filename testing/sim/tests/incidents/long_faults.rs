@@ -62,7 +62,7 @@ fn one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut() {
 
 /// The writes in doubt of two sessions add up.
 #[test]
-fn nor_if_two_cuts_in_a_row_each_catch_that_many() {
+fn one_writer_does_not_diverge_if_two_cuts_in_a_row_each_catch_very_many_writes() {
     let mut pair = Pair::level_with(roomy(2, 32));
     pair.block_towards(B, true);
     let writes =
@@ -100,7 +100,7 @@ fn five_cuts_each_catch_two_thousand() -> Pair {
 }
 
 #[test]
-fn nor_after_any_number_of_such_cuts() {
+fn one_writer_does_not_diverge_after_any_number_of_cuts_that_catch_very_many_writes() {
     let mut pair = five_cuts_each_catch_two_thousand();
     pair.separate();
     pair.write(B, 1);
@@ -146,7 +146,7 @@ fn a_fetch_does_not_begin_if_the_peer_has_too_much_data_where_this_side_trimmed(
 }
 
 #[test]
-fn nor_does_a_trim_that_a_cut_interrupted() {
+fn a_trim_that_a_cut_interrupted_does_not_keep_a_small_disk_from_getting_level() {
     let mut pair = partly_used();
     pair.limit_disk(B, Some(100));
     pair.run_for(millis(1500));
@@ -157,7 +157,7 @@ fn nor_does_a_trim_that_a_cut_interrupted() {
 }
 
 #[test]
-fn nor_does_a_copy_of_trims_that_were_in_flight() {
+fn a_copy_of_trims_that_were_in_flight_fits_on_a_small_disk() {
     let mut pair = partly_used();
     pair.block_towards(B, true);
     pair.start_zero(A, 300 * 3..990 * 3);

@@ -267,7 +267,7 @@ fn a_restored_server_beside_a_node_that_was_down_is_a_loss() {
 
 /// The backup has all that the two ever shared, so only its copied files give it away.
 #[test]
-fn so_is_one_that_was_copied_back_from_a_time_when_that_node_was_down_already() {
+fn a_server_copied_back_from_when_its_peer_was_down_already_is_a_loss() {
     for side in Side::BOTH {
         let mut pair = filled_pair(9);
         pair.set_memo_goes_too(true);
@@ -350,7 +350,7 @@ fn sales_that_came_back_before_such_a_loss_was_accepted_can_be_lost_anew() {
 }
 
 #[test]
-fn so_can_those_that_came_back_and_were_accepted_without_the_link() {
+fn sales_that_came_back_and_were_accepted_without_the_link_can_be_lost_anew() {
     for is_lost_anew in [true, false] {
         let (mut pair, sale) = rebuilt_server_with_a_sale_back();
         pair.separate();
@@ -580,7 +580,7 @@ fn a_promotion_whose_copy_is_released_does_not_pass_for_a_restored_server() {
 
 /// The backup has the system and its memo, and leaves the mirrored data disk out.
 #[test]
-fn so_is_a_restored_memo_beside_a_new_data_disk() {
+fn a_restored_memo_beside_a_new_data_disk_is_a_loss() {
     let mut pair = filled_pair(15);
     let backup = pair.back_up(A);
     pair.write(A, 1);
@@ -634,7 +634,7 @@ fn a_loss_is_not_understated_if_the_writers_memo_is_a_backup() {
 
 /// The same with a survivor that was only cut off, and with a restored node that sells on until its disk fails.
 #[test]
-fn nor_is_it_if_that_backup_has_run() {
+fn a_loss_is_not_understated_if_the_writers_memo_is_a_backup_that_has_run() {
     for sells_on in [false, true] {
         let mut pair = filled_pair(18);
         pair.split_writing(A, &[0], &[]);
@@ -673,7 +673,7 @@ fn a_restore_of_the_standbys_data_alone_is_no_loss_if_the_seller_was_down_too() 
 
 /// The same at every moment of a sale, or of the switch that ends a resync, and whoever leads.
 #[test]
-fn nor_is_it_at_any_other_moment() {
+fn a_restore_of_the_standbys_data_alone_is_no_loss_at_any_other_moment() {
     for case in 0..200 {
         let (standby, resyncs) = (Side::BOTH[case % 2], case % 4 > 1);
         let (mut pair, seller) = (filled_pair(case as u64), standby.peer());
@@ -740,7 +740,7 @@ fn a_restored_server_is_a_loss_wherever_the_first_meeting_is_cut_short() {
 }
 
 #[test]
-fn so_is_one_whose_disk_is_out_at_that_meeting() {
+fn a_restored_server_whose_disk_is_out_at_the_first_meeting_is_a_loss() {
     let mut pair = filled_pair(9);
     let backup = pair.back_up(A);
     lose_the_sellers_machine(&mut pair, &backup);
@@ -757,7 +757,7 @@ fn so_is_one_whose_disk_is_out_at_that_meeting() {
 }
 
 #[test]
-fn so_is_one_whose_backup_was_taken_during_a_divergence() {
+fn a_restored_server_whose_backup_was_taken_during_a_divergence_is_a_loss() {
     for is_released in [false, true] {
         let mut pair = filled_pair(9);
         pair.split_writing(A, &[3], &[4]);
@@ -840,7 +840,8 @@ fn a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_
 }
 
 #[test]
-fn nor_does_it_serve_if_that_meeting_is_cut_short_or_the_peer_was_down() {
+fn a_server_restored_into_a_divergence_serves_nothing_after_a_short_meeting_or_a_peer_that_was_down()
+ {
     for (events, restarts) in (0..40).flat_map(|it| [(it, None), (it, Some(A)), (it, Some(B))]) {
         let mut pair = filled_pair(9);
         pair.split_writing(A, &[3], &[4]);

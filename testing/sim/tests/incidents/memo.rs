@@ -154,7 +154,7 @@ fn accept_lets_a_node_whose_disk_is_out_serve_through_a_peer_that_lacks_its_writ
 
 /// N58: the volume then lacks the peer's version in two generations.
 #[test]
-fn also_if_it_had_a_write_in_flight_at_the_cut() {
+fn accept_lets_a_guest_serve_although_it_had_a_write_in_flight_at_the_cut() {
     let mut pair = Pair::level(1);
     let old = pair.write(A, 1);
     pair.cut_link();
@@ -263,7 +263,7 @@ fn a_data_disk_that_goes_back_by_one_lone_sale_serves_nothing_and_the_loss_is_re
 }
 
 #[test]
-fn one_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer() {
+fn a_data_disk_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer() {
     for (side, seed) in Side::BOTH.into_iter().flat_map(|side| (0..8).map(move |it| (side, it))) {
         let mut pair = filled_with(with_two_syncs(seed));
         let sale = goes_back_by_one_sale(&mut pair, side, |pair| pair.lose_power(side));
@@ -463,7 +463,7 @@ fn all_is_on_one_disk_if_the_peers_new_disk_fails_before_it_is_filled() {
 }
 
 #[test]
-fn so_it_is_after_a_restart_however_much_was_written_since() {
+fn all_is_still_on_one_disk_after_a_restart_however_much_was_written_since() {
     for written in [0, 1, 20] {
         let mut pair = unfilled_pair();
         pair.separate();

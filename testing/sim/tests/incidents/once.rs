@@ -89,23 +89,23 @@ fn a_write_that_a_cut_interrupts_takes_effect_once() {
 }
 
 #[test]
-fn so_do_trims_and_writes_of_parts_of_blocks() {
+fn interrupted_trims_and_writes_of_parts_of_blocks_take_effect_once() {
     is_overwritten_on_the_peer(|| filled_pair(2), B, |_, _| {});
 }
 
 #[test]
-fn so_does_one_whose_leader_restarts_in_between() {
+fn an_interrupted_write_whose_leader_restarts_in_between_takes_effect_once() {
     is_overwritten_on_the_peer(|| filled_pair(3), B, Pair::power_cycle);
 }
 
 #[test]
-fn so_does_the_leaders_own_when_the_follower_leads_next() {
+fn the_leaders_interrupted_write_takes_effect_once_when_the_follower_leads_next() {
     is_overwritten_on_the_peer(|| filled_pair(4), A, |_, _| {});
     is_overwritten_on_the_peer(|| filled_pair(4), A, Pair::power_cycle);
 }
 
 #[test]
-fn so_does_one_through_a_node_that_is_behind() {
+fn an_interrupted_write_through_a_node_that_is_behind_takes_effect_once() {
     is_overwritten_on_the_peer(|| paused_resync(5, A), B, Pair::power_cycle);
 }
 
@@ -145,7 +145,7 @@ fn a_guests_write_takes_effect_once() {
 /// The leader has acknowledged the newer write, and the follower has both. It has only not had the
 /// leader's last word on the first.
 #[test]
-fn so_does_one_that_the_follower_then_applies_alone() {
+fn a_write_that_the_follower_then_applies_alone_takes_effect_once() {
     for (is_trim, first, second) in SHAPES {
         let mut pair = filled_pair(7);
         pair.hang_memo(A, true);

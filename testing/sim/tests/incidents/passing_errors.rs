@@ -151,7 +151,7 @@ fn a_switch_waits_for_the_holes_of_its_replica() {
 }
 
 #[test]
-fn so_does_a_resolve() {
+fn a_resolve_waits_for_the_holes_of_its_replica() {
     let mut pair = healed_while_blind(&[9]);
     let resolve = pair.start_command(A, Command::Resolve(wins(B, false)));
     pair.run_for(millis(1000));
@@ -181,7 +181,7 @@ fn holes_count_as_on_one_disk_on_both_nodes_until_they_are_mended() {
 }
 
 #[test]
-fn they_still_count_after_a_cut_and_a_restart() {
+fn holes_still_count_as_on_one_disk_after_a_cut_and_a_restart() {
     let mut pair = healed_while_blind(&[]);
     pair.heal_until(State::Connected);
     pair.run_for(millis(3000));
@@ -224,7 +224,7 @@ fn a_volume_is_not_emptied_while_the_peer_cannot_read_its_own() {
 }
 
 #[test]
-fn nor_is_a_replica_given_up() {
+fn no_replica_is_given_up_while_the_peer_cannot_read_its_own_volume() {
     let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
     pair.split_writing(A, &Vec::from_iter(0..100), &[100]);
     heal_until_both_versions_are_whole(&mut pair);
@@ -273,7 +273,7 @@ fn the_volume_is_kept_if_that_block_cannot_be_mended_yet() {
 }
 
 #[test]
-fn such_a_block_is_mended_before_a_replica_is_given_up_too() {
+fn an_unreadable_block_is_mended_before_a_replica_is_given_up() {
     let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
     pair.split_writing(A, &Vec::from_iter(0..100), &[100]);
     heal_until_both_versions_are_whole(&mut pair);

@@ -122,7 +122,7 @@ fn a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly() {
 
 /// It stands still for just under the link timeout, or just over it, again and again.
 #[test]
-fn nor_does_a_peer_that_limps_call_a_resting_node_back_each_time() {
+fn a_peer_that_limps_does_not_call_a_resting_node_back_each_time() {
     for stalls in [[450, 450], [450, 800]] {
         let mut pair = resting_pair(5);
         let (mut sale, mut sales, end) = (pair.begin_write(A, 0), 0, pair.now() + millis(40_000));
@@ -156,7 +156,7 @@ fn one_long_write_over_a_link_that_trickles_is_answered_in_time() {
 }
 
 #[test]
-fn so_are_the_requests_of_a_node_that_is_behind() {
+fn a_node_that_is_behind_answers_in_time_over_a_link_that_trickles() {
     for writes in [false, true] {
         let mut pair = filled_pair(4);
         pair.split_writing(A, &[1], &[]);
@@ -208,7 +208,7 @@ fn a_long_queue_that_keeps_moving_does_not_split_the_pair() {
 }
 
 #[test]
-fn nor_does_a_wait_behind_the_other_nodes_queue() {
+fn a_wait_behind_the_other_nodes_queue_does_not_split_the_pair() {
     for (is_behind, writes) in [(true, false), (true, true), (false, true)] {
         let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
         if is_behind {
@@ -267,7 +267,7 @@ fn heavy_traffic_inwards_does_not_excuse_a_narrow_way_out() {
 
 /// If the peer gives up first, the sales are made again as a follower's, with two trips over the link.
 #[test]
-fn nor_does_a_sales_wait_begin_again_with_its_second_trip() {
+fn a_sales_wait_does_not_begin_again_with_its_second_trip() {
     for seed in 2..6 {
         sells_in_time_beside_heavy_traffic(Setup { seed, ..roomy_on_a_link_of_100_mbit() });
     }
@@ -275,7 +275,7 @@ fn nor_does_a_sales_wait_begin_again_with_its_second_trip() {
 
 /// On each new link the way out is clear for a moment.
 #[test]
-fn nor_does_a_link_that_also_flaps_excuse_it_anew_each_time() {
+fn flaps_do_not_excuse_a_narrow_way_out_anew_each_time() {
     let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
     pair.narrow_towards(A, millis(20));
     let (began, sales) = (pair.now(), Vec::from_iter((600..750).map(|it| pair.begin_write(B, it))));
@@ -338,7 +338,7 @@ fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
 
 /// The wait falls on whatever comes after the block.
 #[test]
-fn so_does_one_behind_a_relay_that_pauses_after_each_block() {
+fn a_node_goes_on_alone_behind_a_relay_that_pauses_after_each_block() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(10) });
     Side::BOTH.into_iter().for_each(|side| pair.relay_towards(side, millis(20)));
     let (end, mut sales) = (pair.now() + millis(20_000), 0);
@@ -365,7 +365,7 @@ fn splits_within(time: Duration, pair: &mut Pair, side: Side, depth: usize, cell
 }
 
 #[test]
-fn so_does_either_node_with_slower_disks_or_two_writes_or_small_ones() {
+fn either_node_leaves_a_narrow_link_with_slower_disks_or_two_writes_or_small_ones() {
     for (disk, depth, cells) in [(3, 1, 3), (4, 2, 3), (1, 1, 1)] {
         for side in Side::BOTH {
             let setup = Setup::new(11, Layout::dense(32));
@@ -379,7 +379,7 @@ fn so_does_either_node_with_slower_disks_or_two_writes_or_small_ones() {
 }
 
 #[test]
-fn it_does_not_matter_where_the_links_delay_falls() {
+fn a_narrow_link_is_left_wherever_its_delay_falls() {
     for (before, after) in [(0, 28), (14, 14), (20, 8), (0, 14), (14, 7), (7, 14)] {
         for (side, depth, cells) in [(A, 1, 3), (B, 1, 3), (A, 2, 3), (B, 1, 1)] {
             let setup = Setup::new(12, Layout::dense(32));
@@ -529,7 +529,7 @@ fn a_sound_link_of_500_kb_a_second_is_never_left() {
 
 /// They work at the same time, so together they carry 585 kB/s.
 #[test]
-fn nor_is_a_modest_link_behind_a_modest_relay() {
+fn a_modest_link_behind_a_modest_relay_is_never_left() {
     let setup = Setup::new(12, Layout::dense(32));
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1) / 2; 2], ..setup });
     pair.set_link_time_per_block(millis(7));
@@ -567,7 +567,7 @@ fn the_peers_writes_do_not_prove_the_way_out_wide() {
 
 /// A fair link would need all the time for what comes in.
 #[test]
-fn nor_do_over_4_mib_a_second_of_them_excuse_it() {
+fn over_4_mib_a_second_of_the_peers_writes_do_not_excuse_a_narrow_way_out() {
     let mut setup = roomy_on_a_link_of_100_mbit();
     setup.disk_latency = [millis(1); 2];
     let mut pair = Pair::level_with(setup);
@@ -578,7 +578,7 @@ fn nor_do_over_4_mib_a_second_of_them_excuse_it() {
 /// Open bug H3: with under four rounds of writes a second no trial is made, so the link is not found narrow.
 #[test]
 #[should_panic = "it stays beside the narrow link"]
-fn nor_do_they_with_a_dozen_writes_in_flight() {
+fn the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight() {
     let mut setup = roomy_on_a_link_of_100_mbit();
     setup.disk_latency = [millis(1); 2];
     let mut pair = Pair::level_with(setup);
@@ -635,7 +635,7 @@ fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packet
 }
 
 #[test]
-fn it_does_not_matter_which_way_they_are_lost() {
+fn a_lossy_link_is_left_whichever_way_it_loses_packets() {
     for side in Side::BOTH {
         let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(17) });
         let sales = sales_with_stalls(&mut pair, 10, |it, is_on| it.block_towards(side, is_on));
@@ -695,7 +695,7 @@ fn health_warns_of_lost_packets_long_before_the_node_leaves() {
 }
 
 #[test]
-fn and_of_a_narrow_way_out_that_the_peers_writes_excuse() {
+fn health_warns_of_a_narrow_way_out_that_the_peers_writes_excuse() {
     let mut setup = roomy_on_a_link_of_100_mbit();
     setup.disk_latency = [millis(1); 2];
     let (mut pair, mut sales) = (Pair::level_with(setup), Vec::new());
@@ -711,7 +711,7 @@ fn and_of_a_narrow_way_out_that_the_peers_writes_excuse() {
 }
 
 #[test]
-fn that_warning_ends_by_itself_and_one_long_stall_does_not_cause_it() {
+fn the_warning_of_lag_ends_by_itself_and_one_long_stall_does_not_cause_it() {
     let setup = Setup { disk_latency: [millis(1); 2], ..exclusive(20) };
     let (mut pair, mut sales) = (Pair::level_with(setup), 0);
     let end = pair.now() + millis(5000);
@@ -730,7 +730,7 @@ fn that_warning_ends_by_itself_and_one_long_stall_does_not_cause_it() {
 }
 
 #[test]
-fn nor_does_a_fair_distance_or_a_busy_machine_or_slow_disks_or_a_long_queue() {
+fn distance_or_a_busy_machine_or_slow_disks_or_a_long_queue_cause_no_warning_of_lag() {
     let usual = |seed| Setup { disk_latency: [millis(1); 2], ..exclusive(seed) };
     for side in Side::BOTH {
         let cases = [
@@ -805,7 +805,7 @@ fn a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers() {
 
 /// The sale outlasts the link, and then waits behind the same queue on the new one.
 #[test]
-fn so_it_does_after_a_reset() {
+fn a_follower_stays_behind_a_deep_queue_after_a_reset() {
     for (buffers, queue) in [(1, 48), (2, 64)] {
         let mut pair = pair_with_buffers(buffers);
         queue_up(&mut pair, queue);
@@ -816,7 +816,7 @@ fn so_it_does_after_a_reset() {
 /// Open bug H3: so late a word is taken for a way out that is backed up.
 #[test]
 #[should_panic = "it leaves a sound link"]
-fn so_it_does_if_the_buffers_hold_over_three_seconds() {
+fn a_follower_stays_if_the_buffers_hold_over_three_seconds() {
     let mut pair = pair_with_buffers(16);
     queue_up(&mut pair, 64);
     stays_linked(&mut pair, millis(15_000), None);
@@ -825,7 +825,7 @@ fn so_it_does_if_the_buffers_hold_over_three_seconds() {
 /// Open bug H3: a message counts only once it is whole, so what a reset cuts short excuses nothing.
 #[test]
 #[should_panic = "it leaves a sound link"]
-fn so_it_does_if_a_reset_cuts_a_very_large_write_short() {
+fn a_follower_stays_if_a_reset_cuts_a_very_large_write_short() {
     let mut pair = pair_with_buffers(0);
     pair.start_write(A, 3..15_000);
     pair.run_for(millis(100));

@@ -244,7 +244,7 @@ fn a_new_data_disk_after_a_promote_is_no_loss_beside_a_node_that_was_down() {
 }
 
 #[test]
-fn but_a_sale_that_went_with_that_disk_is() {
+fn a_sale_that_went_with_a_data_disk_after_a_promote_is_a_loss() {
     for memo_goes_too in [false, true] {
         let mut pair = promoted_pair(7);
         pair.kill(A);
@@ -257,7 +257,7 @@ fn but_a_sale_that_went_with_that_disk_is() {
 
 /// The memo of the backup names every copy, but not the sale that `A` has seen since.
 #[test]
-fn and_so_is_a_machine_that_goes_back_to_just_after_the_promote() {
+fn a_machine_that_goes_back_to_just_after_the_promote_is_a_loss() {
     let mut pair = promoted_pair(7);
     pair.set_memo_goes_too(true);
     let backup = pair.back_up(B);

@@ -79,7 +79,7 @@ fn more_sales_outlast_a_restart() {
 }
 
 #[test]
-fn they_outlast_many_restarts_with_sales_between() {
+fn more_sales_outlast_many_restarts_with_sales_between() {
     keeps_every_sale(3, |pair| {
         for block in 20..25 {
             pair.power_cycle(B);
@@ -89,7 +89,7 @@ fn they_outlast_many_restarts_with_sales_between() {
 }
 
 #[test]
-fn they_outlast_a_disk_that_drops_out_and_is_attached_again() {
+fn more_sales_outlast_a_disk_that_drops_out_and_is_attached_again() {
     keeps_every_sale(2, |pair| {
         pair.break_disk(B);
         assert!(pair.try_write(B, 20).is_err() && pair.attach(B, false));
@@ -98,7 +98,7 @@ fn they_outlast_a_disk_that_drops_out_and_is_attached_again() {
 
 /// Copied files may as well be a backup, whose lone writes the peer has.
 #[test]
-fn they_outlast_a_move_of_its_files_to_another_disk() {
+fn more_sales_outlast_a_move_of_the_files_to_another_disk() {
     for count in [3, 2, 5] {
         keeps_every_sale(count, |pair| {
             pair.kill(B);
@@ -462,7 +462,7 @@ fn a_disk_that_went_far_beyond_them_does_not_pass_for_one_with_the_sales_of_a_la
 
 /// A second life whose clock has gone back with it looks the same.
 #[test]
-fn nor_for_one_with_the_sales_of_an_earlier_life() {
+fn a_disk_that_went_far_on_does_not_pass_for_one_with_the_sales_of_an_earlier_life() {
     misses_the_short_life(true, write_on_and_on);
 }
 
@@ -472,7 +472,7 @@ fn write_and_crowd_out(pair: &mut Pair) {
 }
 
 #[test]
-fn nor_does_one_whose_digests_have_been_crowded_out() {
+fn a_disk_whose_digests_have_been_crowded_out_does_not_pass_for_another_lifes() {
     for is_short_first in [false, true] {
         misses_the_short_life(is_short_first, write_and_crowd_out);
     }
@@ -525,12 +525,12 @@ fn greet_in_vain(pair: &mut Pair) {
 }
 
 #[test]
-fn and_however_often_it_greets_the_peer_in_vain() {
+fn sales_that_were_only_heard_of_are_missed_however_often_the_second_life_greets_in_vain() {
     reports_a_loss(&mut heard_of_and_left_far_behind(true, greet_in_vain));
 }
 
 #[test]
-fn and_when_its_digests_have_been_crowded_out() {
+fn sales_that_were_only_heard_of_are_missed_when_the_digests_have_been_crowded_out() {
     reports_a_loss(&mut heard_of_and_left_far_behind(true, write_and_crowd_out));
 }
 
@@ -614,7 +614,7 @@ fn a_node_that_has_left_its_failed_memo_far_behind_serves_after_a_power_loss() {
 
 /// A power loss may leave what the memo's disk had synced, or anything that it had been given since.
 #[test]
-fn so_does_one_that_has_restarted_many_times_beside_it() {
+fn a_node_that_has_restarted_many_times_beside_its_failed_memo_still_serves() {
     let faults: [fn(&mut World, Side, bool); 3] =
         [World::fail_memo, World::hang_memo, World::hang_memos_syncs];
     for fault in faults {
@@ -674,7 +674,7 @@ fn a_peer_whose_memo_is_far_behind_what_it_was_told_misses_nothing() {
 
 /// The last number that the peer hears may be in no commit of the writer's as one that it has told.
 #[test]
-fn nor_does_one_that_was_told_of_a_write_just_before_the_power_failed() {
+fn a_peer_that_was_told_of_a_write_just_before_the_power_failed_misses_nothing() {
     for moment in 0..12 {
         let mut pair = told_of_each_write(moment);
         for _ in 0..10 + moment {
@@ -705,7 +705,7 @@ fn sales_that_go_with_the_peers_disk_are_missed_although_their_numbers_come_agai
 
 /// The second life's write was only in flight, under the number of a sale that both had confirmed.
 #[test]
-fn so_is_a_mirrored_sale() {
+fn a_mirrored_sale_is_missed_although_its_number_comes_again() {
     let mut pair = filled_pair(5);
     pair.run_for(millis(1500));
     Side::BOTH.into_iter().for_each(|side| pair.kill(side));
@@ -811,13 +811,13 @@ fn a_new_disk_that_has_fetched_its_nodes_second_life_does_not_pass_for_one_with_
 }
 
 #[test]
-fn nor_does_a_backup_that_has_fetched_the_rest_of_it() {
+fn a_backup_that_has_fetched_the_rest_of_a_second_life_does_not_pass_for_the_first() {
     let how = Fetched { is_restored: true, has_backup: true, ..Fetched::default() };
     reports_a_loss(&mut only_fetched(how));
 }
 
 #[test]
-fn nor_the_peers_disk_that_has_fetched_it_beside_a_memo_of_the_first() {
+fn the_peers_disk_with_a_second_life_does_not_pass_for_the_first_beside_a_memo_of_that() {
     for (more, was_heard) in [(0, false), (0, true), (9, false), (9, true)] {
         let how = Fetched { is_restored: true, keeps_disk: true, ..Fetched::default() };
         reports_a_loss(&mut only_fetched(Fetched { more, was_heard, ..how }));
@@ -872,7 +872,7 @@ fn a_disk_that_is_replaced_long_after_it_died_raises_no_false_loss() {
 
 /// `A` hears of three sales in a hello. Its memo still names those when it has fetched thousands more.
 #[test]
-fn nor_does_a_crash_after_fetching_far_more_than_the_memo_has_heard_of() {
+fn a_crash_after_fetching_far_more_than_the_memo_has_heard_of_raises_no_false_loss() {
     let mut pair = filled_pair(5);
     pair.separate();
     (1..4).for_each(|block| _ = pair.write(B, block));
@@ -924,7 +924,7 @@ fn in_one_life_an_old_memo_beside_mirrored_sales_raises_no_loss() {
 }
 
 #[test]
-fn nor_does_a_crash_beside_a_memo_that_failed_long_ago() {
+fn a_crash_beside_a_memo_that_failed_long_ago_raises_no_loss() {
     let mut pair = filled_pair(5);
     (1..4).for_each(|block| _ = pair.write(B, block));
     pair.fail_memo(B, true);
@@ -1054,7 +1054,7 @@ fn a_cut_that_fills_a_list_of_pins_raises_no_loss_and_needs_no_operator() {
 }
 
 #[test]
-fn nor_does_one_with_crashes_all_through_the_rollovers_of_the_lists() {
+fn crashes_all_through_the_rollovers_of_the_lists_of_pins_raise_no_loss() {
     for memo_fails in [false, true] {
         let mut pair = pair_with_short_lists();
         pair.separate();
@@ -1070,7 +1070,7 @@ fn nor_does_one_with_crashes_all_through_the_rollovers_of_the_lists() {
 
 /// `A` has no disk, and its memo hangs just before a rollover.
 #[test]
-fn nor_do_the_lists_for_a_peer_that_is_told_of_each_write() {
+fn the_pins_for_a_peer_that_is_told_of_each_write_raise_no_loss_as_they_roll_over() {
     for list in PEERS_PINS {
         let mut pair = pair_with_short_lists();
         pair.break_disk(A);

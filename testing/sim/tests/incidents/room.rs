@@ -46,7 +46,7 @@ fn a_fetch_that_does_not_fit_beside_the_reserve_waits_and_leaves_the_room_to_sal
 }
 
 #[test]
-fn one_that_ends_in_a_switch_may_use_the_reserve() {
+fn a_fetch_that_ends_in_a_switch_may_use_the_reserve() {
     for side in Side::BOTH {
         let mut pair = split(side, Some(150));
         pair.limit_disk(side, Some(150));
@@ -317,7 +317,7 @@ fn while_they_come_back_the_advice_is_to_try_the_other_node() {
 }
 
 #[test]
-fn so_it_is_for_a_block_of_a_copy_that_rots_in_a_cut() {
+fn a_block_of_a_copy_that_rots_in_a_cut_gets_the_advice_to_try_the_other_node() {
     let (mut pair, copy, losers) = with_a_copy(16);
     pair.write(A, 31);
     pair.separate();
@@ -369,7 +369,7 @@ fn a_disk_is_no_longer_full_once_the_copies_that_did_not_fit_are_released() {
 
 /// The room that the copy wanted would keep the node from mirroring, too.
 #[test]
-fn nor_is_it_if_it_had_filled_up_meanwhile() {
+fn a_disk_that_had_filled_up_meanwhile_is_no_longer_full_once_the_copies_are_released() {
     let (mut pair, copies) = with_a_new_disk_beside(1, Some(170));
     pair.run_for(millis(5000));
     pair.limit_disk(B, Some(0));
@@ -404,7 +404,7 @@ fn all_that_a_new_disk_has_yet_to_fetch_of_a_copy_counts_as_on_one_disk() {
 }
 
 #[test]
-fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
+fn a_copy_counts_as_on_one_disk_while_the_other_is_out_or_has_yet_to_get_it() {
     for (is_replaced, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut pair, copy, losers) = with_a_copy(12);
         pair.limit_resync(Some(0));

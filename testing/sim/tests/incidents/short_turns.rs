@@ -71,7 +71,7 @@ fn one_long_trim_beside_copies_goes_in_pieces() {
 }
 
 #[test]
-fn so_does_a_queue_of_short_ones() {
+fn a_queue_of_short_trims_beside_copies_goes_in_pieces() {
     Side::BOTH.into_iter().for_each(|side| trim_beside_copies(side, 256, |_| {}));
 }
 
@@ -107,7 +107,7 @@ fn a_copy_that_differs_everywhere_is_promoted_without_a_walk() {
 }
 
 #[test]
-fn nor_is_there_one_for_a_second_such_copy_straight_after_it() {
+fn a_second_copy_is_promoted_without_a_walk_straight_after_the_first() {
     let mut pair = large_pair(256);
     let copies = [(); 2].map(|()| make_copy(&mut pair));
     write_all(&mut pair);

@@ -54,7 +54,7 @@ fn a_holder_that_opened_after_an_accept_does_not_overwrite_the_sales_that_come_b
 }
 
 #[test]
-fn nor_does_one_that_opened_on_a_machine_that_was_rolled_back() {
+fn a_holder_that_opened_on_a_rolled_back_machine_overwrites_no_sales_that_come_back() {
     let kept = Vec::from_iter((0..16).map(|seed| {
         let mut pair = used_on_b(seed);
         pair.leave(B);
@@ -74,7 +74,7 @@ fn nor_does_one_that_opened_on_a_machine_that_was_rolled_back() {
 
 /// B has sold through A. That disk is on the shelf while a new client opens the volume without the sale.
 #[test]
-fn nor_does_one_under_which_the_peers_old_disk_comes_back() {
+fn a_holder_overwrites_no_sales_when_the_peers_old_disk_comes_back_under_it() {
     for seed in 0..4 {
         let mut pair = used_on_b(seed);
         pair.leave(B);
@@ -103,7 +103,7 @@ fn nor_does_one_under_which_the_peers_old_disk_comes_back() {
 }
 
 #[test]
-fn nor_does_one_under_which_its_own_nodes_newer_disk_comes_back() {
+fn a_holder_overwrites_no_sales_when_its_nodes_newer_disk_comes_back_under_it() {
     for seed in 0..4 {
         let mut pair = used_on_b(seed);
         pair.separate();
@@ -166,7 +166,7 @@ fn a_holder_that_is_away_is_fenced_when_a_new_client_of_its_own_node_writes() {
 }
 
 #[test]
-fn so_it_is_if_that_client_or_its_node_dies_before_the_reply() {
+fn a_holder_that_is_away_is_fenced_if_the_new_client_or_its_node_dies_before_the_reply() {
     let mut landed = 0;
     for (side, crashes) in [(A, false), (A, true), (B, false), (B, true)] {
         for steps in 0..40 {
@@ -407,7 +407,7 @@ fn an_idle_holder_that_a_restore_brings_back_is_fenced_although_the_peer_has_cra
 }
 
 #[test]
-fn it_is_not_while_the_peer_goes_on_serving_it() {
+fn a_restored_holder_is_not_fenced_while_the_peer_goes_on_serving_it() {
     for (seed, writer) in (0..8).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
         let (mut pair, old) = holding_on_a_write_in_doubt(seed, writer);
         assert!(pair.attach(A, false));
@@ -418,7 +418,7 @@ fn it_is_not_while_the_peer_goes_on_serving_it() {
 }
 
 #[test]
-fn nor_for_an_unanswered_write_that_went_with_a_disk_before_the_pair_was_level() {
+fn no_holder_is_fenced_for_an_unanswered_write_that_went_with_a_disk_before_the_pair_was_level() {
     for seed in 0..8 {
         let mut pair = filled_with(exclusive(seed));
         pair.leave(A);
@@ -450,7 +450,7 @@ fn nor_for_an_unanswered_write_that_went_with_a_disk_before_the_pair_was_level()
 }
 
 #[test]
-fn nor_for_a_write_that_failed_with_the_disk_and_is_on_neither() {
+fn no_holder_is_fenced_for_a_write_that_failed_with_the_disk_and_is_on_neither() {
     let kept = (0..8).filter(|&seed| {
         let mut pair = filled_with(exclusive(seed));
         let old = pair.read(A, 1);
@@ -476,7 +476,7 @@ fn nor_for_a_write_that_failed_with_the_disk_and_is_on_neither() {
 }
 
 #[test]
-fn nor_for_its_own_unanswered_writes_before_a_clean_stop_and_a_start_without_the_disk() {
+fn no_holder_is_fenced_for_its_own_unanswered_writes_before_a_start_without_the_disk() {
     for seed in 0..8 {
         let mut pair = filled_with(exclusive_and_remote(seed));
         pair.set_memo_goes_too(false);

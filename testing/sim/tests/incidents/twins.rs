@@ -16,7 +16,8 @@ const ABOUT_WAITING: &[&str] = &[
 ];
 
 /// The writer is so quick that the link heals before the peer has let go of it, and delivers the write.
-const END_OTHERWISE: &[&str] = &["memo::also_if_it_had_a_write_in_flight_at_the_cut"];
+const END_OTHERWISE: &[&str] =
+    &["memo::accept_lets_a_guest_serve_although_it_had_a_write_in_flight_at_the_cut"];
 
 /// Together they take ten times as long as the rest, so `make sim` runs their twins, but for the two longest.
 const LONG: &[&str] = &[
@@ -32,7 +33,7 @@ const LONG: &[&str] = &[
 
 /// Those among them that keep a write in flight.
 const IN_FLIGHT: &[&str] = &[
-    "long_faults::nor_does_a_copy_of_trims_that_were_in_flight",
+    "long_faults::a_copy_of_trims_that_were_in_flight_fits_on_a_small_disk",
     "reused_numbers::a_sale_that_a_restored_machine_had_acknowledged",
 ];
 

@@ -142,7 +142,7 @@ fn if_it_was_made_while_the_write_stood_behind_a_guests_trial() {
 
 /// It is late, as if the data disk had stalled.
 #[test]
-fn one_that_the_memo_holds_up_there_for_long_fails_though_its_client_still_waits() {
+fn a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits() {
     for (hang, is_late) in [(100, false), (900, true), (3000, true)] {
         let (mut pair, trial) = trial_waiting_for_the_memo(9);
         pair.use_client(B, 1);
@@ -212,7 +212,7 @@ fn a_read_of_its_block_counts_as_waiting_behind_it() {
 }
 
 #[test]
-fn so_does_a_stop() {
+fn a_stop_counts_as_waiting_behind_a_parked_write() {
     let (mut pair, client) = interrupted_and_parked(11);
     pair.start_command(B, Command::Stop);
     pair.run_for(millis(50));
@@ -220,7 +220,7 @@ fn so_does_a_stop() {
 }
 
 #[test]
-fn and_a_resolve_whichever_node_wins() {
+fn a_resolve_counts_as_waiting_behind_a_parked_write_whichever_node_wins() {
     for winner in Side::BOTH {
         let (mut pair, client) = interrupted_and_parked(12);
         pair.split_writing(A, &[1, 2], &[2, 3]);

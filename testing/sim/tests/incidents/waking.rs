@@ -40,7 +40,7 @@ fn a_node_that_had_no_link_when_it_was_paused_looks_for_its_peer() {
 
 /// The leader still has its marks, and so looks like a node whose peer is behind it.
 #[test]
-fn so_does_a_resyncs_leader_that_has_not_heard_of_its_followers_switch() {
+fn a_paused_leader_that_has_not_heard_of_its_followers_switch_looks_for_its_peer() {
     for (side, is_cut_first) in [(A, false), (A, true), (B, false), (B, true)] {
         let mut pair = filled_pair(2);
         pair.split_writing(side, &[1, 2, 3], &[]);
