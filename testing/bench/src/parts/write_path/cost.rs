@@ -22,6 +22,8 @@ struct Threads {
     sleeps: u64,
     /// Exact, where a process's own is in ticks.
     cpu: Duration,
+    /// The event loop's part of that.
+    loop_cpu: Duration,
 }
 
 impl Threads {
@@ -34,7 +36,11 @@ impl Threads {
             };
             all.count += 1;
             all.sleeps += after("status", "\nvoluntary_ctxt_switches:").unwrap_or(0);
-            all.cpu += Duration::from_nanos(after("schedstat", "").unwrap_or(0));
+            let cpu = Duration::from_nanos(after("schedstat", "").unwrap_or(0));
+            all.cpu += cpu;
+            if task.file_name() == *pid.to_string() {
+                all.loop_cpu = cpu;
+            }
         }
         Ok(all)
     }
@@ -47,9 +53,12 @@ pub(super) fn of(
 ) -> Result<(Record, Vec<(Measure, f64)>)> {
     let read = || -> Result<_> {
         let cpu: Duration = pair.nodes().iter().map(|node| node.usage().cpu).sum();
+        let (a, b) = (Threads::of(&pair.a)?, Threads::of(&pair.b)?);
         let mut counts = vec![
             (CPU, cpu.as_secs_f64() * 1e6),
-            (Lower("sleeps"), (Threads::of(&pair.a)?.sleeps + Threads::of(&pair.b)?.sleeps) as f64),
+            (Lower("a's loop us"), a.loop_cpu.as_secs_f64() * 1e6),
+            (Lower("b's loop us"), b.loop_cpu.as_secs_f64() * 1e6),
+            (Lower("sleeps"), (a.sleeps + b.sleeps) as f64),
         ];
         if let Ok(Sent { writes, bytes, flushes }) = Sent::to_disk_of(&pair.a.settings.dir) {
             counts.extend([
