@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// Scrape both nodes' metrics and status twice a second
     #[arg(long, global = true)]
     pub monitored: bool,
+    /// Run node a as systemd would. A second after its client has come, it then has real-time priority
+    #[arg(long, global = true)]
+    pub as_service: bool,
     /// Keep the machine busy beside each pair
     #[arg(long, global = true, value_enum, value_delimiter = ',')]
     neighbour: Vec<Neighbour>,

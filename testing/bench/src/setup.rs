@@ -132,6 +132,12 @@ impl Subject {
         Subject { dirs: [self.dirs[0].clone(), dir.to_owned()], ..self.clone() }
     }
 
+    pub(crate) fn as_service(&self) -> Subject {
+        let mut subject = self.clone();
+        subject.company.as_service = true;
+        subject
+    }
+
     /// One disk cannot carry two aged nodes at a depot's rate. So b goes into memory, unless it has its own.
     pub(crate) fn with_a_disk_each(&self) -> Subject {
         let mut subject = self.clone();
@@ -179,7 +185,8 @@ impl Subject {
         let pair = if self.company.monitored { builder.http() } else { builder }.init();
         // Debian's congestion control, whatever this machine has. BBR's timers are dear in a guest.
         pair.link().route_with("congctl cubic");
-        pair.start();
+        let supervisor = ("NOTIFY_SOCKET", pair.scratch().join("notify"));
+        pair.start_with(self.company.as_service.then_some(supervisor).as_slice());
         pair.wait_for("connected");
         let company = Company::start(&self.company, &pair, dirs[0].path())?;
         Ok(Depot {

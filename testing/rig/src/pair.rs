@@ -195,7 +195,13 @@ impl Pair {
     /// Starts both daemons together, and waits until both answer.
     #[track_caller]
     pub fn start(&self) {
-        self.a.spawn();
+        self.start_with(&[]);
+    }
+
+    /// The same, with these variables in a's environment.
+    #[track_caller]
+    pub fn start_with(&self, environment: &[(&str, PathBuf)]) {
+        self.a.spawn_with(environment);
         self.b.start();
         self.a.wait_until("an answer", crate::PATIENCE, |_| true);
     }

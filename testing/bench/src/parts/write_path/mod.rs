@@ -37,6 +37,10 @@ pub(crate) enum Case {
     One,
     /// Even traffic at the rate
     Even,
+    /// 50 writes a second, for what each costs
+    Quiet,
+    /// One write in flight and even traffic, through a service with real-time priority
+    Service,
     /// 4 connections with 32 writes in flight on each: on one disk, and with b's store in memory
     Saturated,
     /// The same with eight writes of 1 MiB

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use twinvol_rig::Side;
+use twinvol_rig::nbd::Client;
+use twinvol_rig::{Node, Side, tied_command, within};
 
 use super::{Args, Case, cost};
 use crate::load::{Endpoint, Pattern, Record, Spec, check};
@@ -17,6 +18,9 @@ pub(crate) const LEADER: &str = "one, leader";
 pub(crate) const FOLLOWER: &str = "one, follower";
 pub(crate) const SEPARATED: &str = "one, separated";
 pub(crate) const EVEN: &str = "even";
+const QUIET: &str = "50/s";
+const SERVICE: &str = "one, service";
+const EVEN_SERVICE: &str = "even, service";
 const SATURATED: &str = "4x32";
 pub(crate) const SATURATED_APART: &str = "4x32, b in memory";
 const LARGE: &str = "1 MiB";
@@ -39,11 +43,15 @@ pub(super) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let full = Spec::saturating().at_most(2 * MOST_BYTES / 4096 / u64::from(args.turns));
     let large = Spec::in_flight(1, 8).request_bytes(1 << 20);
     let large = large.pattern(Pattern::WorkingSet(0..MOST_BYTES >> 20));
+    let service = subject.as_service();
     let loads = [
         (Case::One, LEADER, &lone, subject),
         (Case::One, FOLLOWER, &lone, subject),
         (Case::One, SEPARATED, &lone, subject),
         (Case::Even, EVEN, &Spec::per_second(args.rate), subject),
+        (Case::Quiet, QUIET, &Spec::per_second(50).connections(1), subject),
+        (Case::Service, SERVICE, &lone, &service),
+        (Case::Service, EVEN_SERVICE, &Spec::per_second(args.rate), &service),
         (Case::Saturated, SATURATED, &full, subject),
         (Case::Saturated, SATURATED_APART, &full, &apart),
         (Case::Large, LARGE, &large, subject),
@@ -67,15 +75,16 @@ pub(super) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         if row == SEPARATED {
             pair.separate();
         }
+        let _keeps_its_priority = subject.company.as_service.then(|| raise_priority(&pair.a));
         let copies = if subject.dirs[0] == subject.dirs[1] { 2 } else { 1 };
         let turn = |_| {
-            let burst = if case == Case::One { BURST } else { LONG_BURST };
+            let burst = if case == Case::One || row == SERVICE { BURST } else { LONG_BURST };
             let load = || spec.run_for(&Endpoint::volume_of(pair.node(side)), burst);
             let (record, costs) = cost::of(pair, load)?;
-            let figures = match case {
-                Case::One => latency(&record, &files[0], None)?,
-                Case::Even => latency(&record, &files[0], Some(args.rate))?,
-                _ => rate(&record, &spec, &files[..copies])?,
+            let figures = match row {
+                _ if is_closed_loop => rate(&record, &spec, &files[..copies])?,
+                EVEN | EVEN_SERVICE => latency(&record, &files[0], Some(args.rate))?,
+                _ => latency(&record, &files[0], None)?,
             };
             check(row, &Endpoint::volume_of(reader), record.contents().take(CHECKED_BLOCKS))?;
             Ok((figures, costs))
@@ -91,6 +100,19 @@ pub(super) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         }
     }
     Ok(())
+}
+
+/// A service has it while this client is there, if the system allows.
+fn raise_priority(node: &Node) -> Client {
+    let (client, pid) = (node.client(), node.pid().unwrap_or_default().to_string());
+    let has_it =
+        || twinvol_rig::run(tied_command("chrt").args(["-p", &pid])).stdout.contains("_RR");
+    if !within(3 * LONG_BURST, has_it) {
+        eprintln!("WARNING: the service was not given real-time priority");
+    }
+    // Its pool of memory is filled meanwhile.
+    std::thread::sleep(2 * BURST);
+    client
 }
 
 fn latency(record: &Record, file: &Path, rate: Option<u32>) -> Result<Vec<(Measure, f64)>> {
