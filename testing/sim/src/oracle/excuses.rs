@@ -42,6 +42,7 @@
 //! common version's data where its side wrote, and with the other versions on its disk it must hold
 //! all that the disk owes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -87,6 +88,7 @@ impl Spell {
 }
 
 /// One version of one block, which one disk could not read.
+#[derive(PartialEq)]
 pub(super) struct Damage {
     side: Side,
     pub(super) block: usize,
@@ -134,7 +136,10 @@ impl Oracle {
 
     /// `pages` are those that it failed to read this once.
     pub(crate) fn disk_erred(&mut self, side: Side, pages: &[Bytes]) {
-        pages.iter().for_each(|page| self.note_damage(side, page, true, true));
+        // A page of zeros stands for every allocated block, and one read can have thousands.
+        let mut seen = BTreeSet::new();
+        let pages = pages.iter().filter(|&page| seen.insert(page));
+        pages.for_each(|page| self.note_damage(side, page, true, true));
         self.disturbed(Some(side));
         self.nodes[side].failed.set(true, self.tick);
     }
@@ -187,35 +192,33 @@ impl Oracle {
             true => Vec::from_iter(allocated),
             false => Vec::from_iter(content::owner(page)),
         };
-        for block in blocks {
-            self.note_damage_in(side, block, page, has_spare, is_passing);
-        }
-    }
-
-    fn note_damage_in(
-        &mut self,
-        side: Side,
-        block: usize,
-        page: &[u8],
-        mut has_spare: bool,
-        is_passing: bool,
-    ) {
-        let Some(values) = content::decode_block(block, page) else { return };
-        for other in &mut self.damage {
-            if (other.side, other.block, other.values) == (side.peer(), block, values) {
-                (other.has_spare, has_spare) = (false, false);
+        let damage = |block| {
+            let values = content::decode_block(block, page)?;
+            let (is_gone, gone_at, is_being_read) = (false, Duration::ZERO, is_passing);
+            Some(Damage {
+                side,
+                block,
+                values,
+                has_spare,
+                is_gone,
+                gone_at,
+                is_passing,
+                is_being_read,
+            })
+        };
+        let mut news =
+            BTreeMap::from_iter(blocks.into_iter().filter_map(|it| Some((it, damage(it)?))));
+        for old in self.damage.iter_mut().filter(|it| it.side == side.peer()) {
+            if let Some(new) = news.get_mut(&old.block).filter(|it| it.values == old.values) {
+                (old.has_spare, new.has_spare) = (false, false);
             }
         }
-        self.damage.push(Damage {
-            side,
-            block,
-            values,
-            has_spare,
-            is_gone: false,
-            gone_at: Duration::ZERO,
-            is_passing,
-            is_being_read: is_passing,
+        // A disk can fail thousands of reads of the same pages in a row.
+        self.damage.retain(|old| {
+            let repeats = |new: &Damage| *old == Damage { gone_at: old.gone_at, ..*new };
+            !(old.is_being_read && news.get(&old.block).is_some_and(repeats))
         });
+        self.damage.extend(news.into_values());
     }
 
     pub(crate) fn has_read_errors(&self) -> bool {
