@@ -18,7 +18,7 @@ If the queue has stood behind such a trial for half the link timeout, its writes
 
 ## Tests
 
-`a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits` fails without the fix. `if_it_was_made_while_the_write_stood_behind_a_guests_trial` holds the case of a dead TCP client. Both run in the simulator; neither was tried with real processes.
+`a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits` fails without the fix. `a_dead_clients_write_yields_to_one_made_while_it_stood_behind_a_guests_trial` holds the case of a dead TCP client. Both run in the simulator; neither was tried with real processes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Writes wait for that snapshot, for up to a second, and fail only then or when it
 
 ## Tests
 
-The store's `writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long` fails without the fix. `room::however_the_journal_stands_when_the_disk_fills` plays 40 seeds with snapshot frames of 4 KiB.
+The store's `writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long` fails without the fix. `room::a_replica_is_given_up_however_the_journal_stands_when_the_disk_fills` plays 40 seeds with snapshot frames of 4 KiB.
 
 With the simulator's usual frames of 64 bytes, 21 of those 398 runs still end a little early, at 80 to 99 sales. In the three that were read, it was a snapshot that outgrew the reserve, since each such frame takes 8 KiB. A real node's frames have 256 KiB.
 

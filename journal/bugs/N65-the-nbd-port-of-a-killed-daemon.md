@@ -25,7 +25,7 @@ A stuck write to the memo or the audit log used to keep the next daemon out by a
 
 ## Tests
 
-All are in `hangs`. `even_if_every_process_of_its_service_is_killed` was expected to fail, and passes.
+All are in `hangs`. `a_node_restarts_beside_a_hung_disk_if_every_process_of_its_service_is_killed` was expected to fail, and passes.
 `a_daemon_that_is_killed_on_a_hung_disk_lets_go_of_its_clients_and_ports`, its two variants for the threads and for a crash, and the two for a memo and an audit log that hang, all fail on 4758c70.
 
 A script also ended a loaded node 38 times with SIGKILL, SIGABRT or SIGTERM, nearly always on a frozen ext4: while it served, started or attached, and beside one or two frozen disks.

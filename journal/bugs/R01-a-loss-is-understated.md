@@ -40,7 +40,7 @@ A size now counts from the last common volume, and not from what a replica had f
 
 ## Changed tests
 
-- `room::its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies` wanted a size of at least 100 after the peer's whole machine had gone. No such number is a bound, so it now wants that peer's loss, of unknown size.
+- `room::a_node_that_gave_up_its_replica_knows_what_is_lost_if_the_peers_disk_dies` wanted a size of at least 100 after the peer's whole machine had gone. No such number is a bound, so it now wants that peer's loss, of unknown size.
 - `memo::accepting_a_loss_on_the_survivor_clears_it_on_a_writer_that_remembers_less` lets the size be unknown, since that writer's memo has not counted its last write. A number must still be at least 3.
 - `failover::writes_that_went_with_a_diverged_peers_disk_...` and `failover::a_source_that_burns_down_in_mid_resync_...` replace a whole server, and wanted the survivor's count as the size. They now want it unknown. The first also wants the time.
   The second still checks the count, in `WRITES_OUT_OF_REACH` and as the partial copy's unreadable blocks.

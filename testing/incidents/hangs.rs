@@ -252,7 +252,7 @@ fn a_node_that_serves_over_tcp_restarts_while_the_replaced_disk_still_hangs() {
 }
 
 #[test]
-fn even_if_every_process_of_its_service_is_killed() {
+fn a_node_restarts_beside_a_hung_disk_if_every_process_of_its_service_is_killed() {
     end_beside_a_replaced_disk(depot().nbd_over_tcp(), |node| {
         let parent = format!("\nPPid:\t{}\n", node.pid().unwrap());
         for process in fs::read_dir("/proc").unwrap().flatten() {

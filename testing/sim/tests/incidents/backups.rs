@@ -438,7 +438,7 @@ fn a_disk_that_a_meeting_showed_to_be_old_serves_nothing_alone() {
 }
 
 #[test]
-fn unless_an_operator_accepts_it_and_then_its_writes_are_a_divergence() {
+fn an_old_disk_serves_once_accepted_and_its_writes_are_a_divergence() {
     let (mut pair, newer) = known_to_be_old(2);
     // All that `A` has to accept is what `B` may have sold before it was restored.
     assert_eq!((pair.status(A).possible_losses.len(), pair.status(A).problems.len()), (1, 1));

@@ -167,7 +167,7 @@ fn a_winner_that_missed_the_decision_learns_it_at_the_next_meeting() {
 }
 
 #[test]
-fn if_both_write_before_it_does_only_those_writes_have_diverged() {
+fn only_new_writes_diverge_if_both_write_before_the_winner_learns_of_a_decision() {
     for loser in Side::BOTH {
         let mut pair = diverged_pair(4);
         let losers = volume(&mut pair, loser);

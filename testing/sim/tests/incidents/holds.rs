@@ -169,7 +169,7 @@ fn a_resync_does_not_change_the_volume_under_an_idle_mount() {
 }
 
 #[test]
-fn if_that_mount_writes_the_pair_is_diverged_and_a_decision_must_send_it_away() {
+fn a_mount_that_writes_on_an_older_volume_diverges_and_a_decision_sends_it_away() {
     for side in Side::BOTH {
         let mut pair = idle_mount(5, side);
         pair.write(side, 2);

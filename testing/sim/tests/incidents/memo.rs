@@ -169,7 +169,7 @@ fn accept_lets_a_guest_serve_although_it_had_a_write_in_flight_at_the_cut() {
 }
 
 #[test]
-fn if_that_disk_comes_back_after_all_its_sale_is_not_overwritten() {
+fn a_disk_that_comes_back_after_an_accept_keeps_its_sale() {
     for side in Side::BOTH {
         let (mut pair, _, sale) = only_disk_is_out(side);
         pair.command(side, Command::Accept).unwrap();

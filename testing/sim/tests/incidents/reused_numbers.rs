@@ -36,7 +36,7 @@ fn keeps_every_sale(count: u32, restart: fn(&mut Pair)) {
 }
 
 #[test]
-fn they_are_no_loss_if_the_disk_is_out_at_the_first_meeting() {
+fn a_second_lifes_sales_are_no_loss_if_the_disk_is_out_at_the_first_meeting() {
     let is_out_at_a_meeting = |pair: &mut Pair| {
         pair.break_disk(B);
         assert!(pair.try_write(B, 20).is_err());
@@ -51,7 +51,7 @@ fn they_are_no_loss_if_the_disk_is_out_at_the_first_meeting() {
 }
 
 #[test]
-fn their_loss_ends_when_the_disk_comes_back() {
+fn the_loss_of_a_second_lifes_sales_ends_when_the_disk_comes_back() {
     keeps_every_sale(3, |pair| {
         let disk = pair.back_up(B);
         pair.set_memo_goes_too(false);

@@ -89,7 +89,7 @@ fn a_replica_is_given_up_before_a_sale_fails() {
 
 /// The smallest frames, which the other tests have, can make a snapshot alone outgrow its reserve.
 #[test]
-fn however_the_journal_stands_when_the_disk_fills() {
+fn a_replica_is_given_up_however_the_journal_stands_when_the_disk_fills() {
     for seed in 1..=40 {
         let mut setup = Setup::new(seed, Layout::dense(400));
         setup.config.store.dump_frame_bytes = 4096;
@@ -103,7 +103,7 @@ fn however_the_journal_stands_when_the_disk_fills() {
 }
 
 #[test]
-fn its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies() {
+fn a_node_that_gave_up_its_replica_knows_what_is_lost_if_the_peers_disk_dies() {
     for side in Side::BOTH {
         let mut pair = full_beside_a_replica(side);
         sell_out(&mut pair, side);

@@ -44,7 +44,7 @@ fn assert_waits(mut pair: Pair, side: Side, write: RequestId, newer: WriteId) {
 }
 
 #[test]
-fn if_it_came_through_the_feed() {
+fn a_dead_clients_write_yields_to_one_that_came_through_the_feed() {
     for side in Side::BOTH {
         strand(filled_pair(1), side, |pair| pair.write(side.peer(), BLOCK));
     }
@@ -52,7 +52,7 @@ fn if_it_came_through_the_feed() {
 
 /// After a minute, the leader has no reason of its own to ask.
 #[test]
-fn if_it_was_made_before_its_node_began_a_session_as_a_guest() {
+fn a_dead_clients_write_yields_to_one_from_before_a_session_as_a_guest() {
     strand(filled_pair(2), B, |pair| {
         pair.break_disk(B);
         let newer = pair.write(A, BLOCK);
@@ -64,7 +64,7 @@ fn if_it_was_made_before_its_node_began_a_session_as_a_guest() {
 }
 
 #[test]
-fn if_it_was_made_while_its_node_was_a_guest() {
+fn a_dead_clients_write_yields_to_one_made_while_its_node_was_a_guest() {
     let mut pair = filled_pair(3);
     pair.break_disk(B);
     pair.write(B, 1);
@@ -72,7 +72,7 @@ fn if_it_was_made_while_its_node_was_a_guest() {
 }
 
 #[test]
-fn if_it_was_made_alone_before_a_switch() {
+fn a_dead_clients_write_yields_to_one_made_alone_before_a_switch() {
     for side in Side::BOTH {
         strand(filled_pair(4), side, |pair| {
             pair.separate();
@@ -84,7 +84,7 @@ fn if_it_was_made_alone_before_a_switch() {
 }
 
 #[test]
-fn if_a_merge_or_a_resolve_brought_it() {
+fn a_dead_clients_write_yields_to_one_that_a_merge_or_a_resolve_brought() {
     for (winner, merge) in [(A, true), (B, true), (A, false)] {
         strand(diverged_pair(5), B, |pair| {
             let newer = pair.write(A, BLOCK);
@@ -96,7 +96,7 @@ fn if_a_merge_or_a_resolve_brought_it() {
 }
 
 #[test]
-fn if_it_was_made_alone_in_a_session_whose_feed_had_yet_to_begin() {
+fn a_dead_clients_write_yields_to_one_made_alone_before_the_feed_began() {
     let mut pair = filled_pair(6);
     pair.split_writing(A, &[1, 2, 3], &[]);
     pair.limit_resync(Some(0));
@@ -115,7 +115,7 @@ fn if_it_was_made_alone_in_a_session_whose_feed_had_yet_to_begin() {
 
 /// Nothing tells the node what is on a disk that it is given.
 #[test]
-fn if_its_node_has_been_given_a_disk() {
+fn a_dead_clients_write_yields_although_its_node_has_been_given_a_disk() {
     let mut pair = filled_pair(7);
     let older = pair.read(A, BLOCK);
     pair.separate();
@@ -129,7 +129,7 @@ fn if_its_node_has_been_given_a_disk() {
 }
 
 #[test]
-fn if_it_was_made_while_the_write_stood_behind_a_guests_trial() {
+fn a_dead_clients_write_yields_to_one_made_while_it_stood_behind_a_guests_trial() {
     let (mut pair, _) = trial_waiting_for_the_memo(8);
     pair.use_client(B, 1);
     tcp_client(&mut pair, B);
