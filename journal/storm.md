@@ -68,6 +68,17 @@ Requests for 1,000 machines (twice) and 620 were refused. The figures are in [..
   Their map, at about a block for each leaf, and a heap that has held a backlog are the likely causes. Under load it stopped growing halfway through the storm.
 - **An idle resync can be slow there.** In a run on 120 machines, one `resolve` moved 1.8 GiB in 79 s with no clients, where others took under half of that.
 
+## The question for separate machines, on the second design
+
+On one machine all nodes share a scheduler and a disk, and their link is a virtual cable with a round trip of 0.1 ms. So a run there cannot say:
+
+1. With its own core, disk and network, and 1,000 to 5,000 writes a second, does any pair notice the other 499?
+2. The only writer now leaves its link after 30 ms, not 700. Does that split sound pairs? The first design had 8 such splits among 80 uncut
+   pairs, which no run of 120 machines or fewer had shown, and which nothing explained.
+
+Twenty machines show whether the storm itself works there, and whatever happens to every pair. The rare splits, and the first question, need
+the full 500 pairs, once.
+
 ## Can it fail?
 
 Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,

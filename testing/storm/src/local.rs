@@ -9,6 +9,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
+use twinvol_drill::disk::make_mounts_private;
 use twinvol_rig::{Link, Side, join};
 
 use crate::clock::Clock;
@@ -16,6 +17,7 @@ use crate::firewall::Firewall;
 use crate::plan::{Plan, Rates, Schedule};
 use crate::report;
 use crate::room::{Room, Site, usage};
+use crate::witness::Witness;
 
 /// 300 that flap, and some that never do.
 const FULL_PAIRS: u16 = 310;
@@ -27,6 +29,7 @@ const DISK_BYTES_PER_PAIR: u64 = 80 << 20;
 const WORKING_SECONDS: u32 = 20;
 const FIRST_LINK_PORT: u16 = 7000;
 const FIRST_SIDE_CHANNEL_PORT: u16 = 12_000;
+const WITNESS_PORT: u16 = 6999;
 const SET_UP_AT_ONCE: usize = 16;
 const SET_UP_SECONDS: f64 = 120.0;
 
@@ -90,7 +93,8 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let binary = args.twinvol.canonicalize().context("no twinvol there; see --twinvol")?;
     let plan = &plan(args)?;
-    let timeline = plan.timeline();
+    let timeline = &plan.timeline();
+    let _keeps_the_mounts = (!plan.schedule.plain).then(make_mounts_private).transpose()?;
     let results = args.out.join("nodes");
     if results.exists() {
         fs::remove_dir_all(&results)?;
@@ -100,10 +104,15 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 
     let link = Link::new();
     let [a, b] = Side::BOTH.map(|side| {
-        let ports = FIRST_LINK_PORT..=FIRST_LINK_PORT + plan.cut_pairs - 1;
-        Firewall::new(Some(link.namespace(side).clone()), ports)
+        let pairs = (0..plan.pairs).map(|pair| (FIRST_LINK_PORT + pair, plan.role(pair)));
+        Firewall::new(Some(link.namespace(side).clone()), pairs)
     });
     let firewalls = [a?, b?];
+    let [a, b] = Side::BOTH.map(|side| {
+        let peer_host = Link::HOSTS[side.other().index()];
+        link.namespace(side).enter(|| Witness::new(peer_host, WITNESS_PORT, scratch.path()))
+    });
+    let witnesses = [a?, b?];
     let site = |pair: u16, side: Side| Site {
         binary: binary.clone(),
         dir: scratch.path().join(format!("{pair}{}", side.name())),
@@ -133,16 +142,19 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 
     eprintln!("The storm takes {:.0} s, and the read-back a little more.", timeline.end);
     let clock = Clock::starting_in(2.0);
-    let (mut outcomes, late) = thread::scope(|scope| {
-        let cutting =
-            firewalls.each_ref().map(|it| scope.spawn(|| it.follow(clock, timeline.cuts())));
+    let (mut outcomes, late, testimonies) = thread::scope(|scope| {
+        let cutting = firewalls.each_ref().map(|it| scope.spawn(|| it.follow(clock, timeline)));
+        let watching =
+            witnesses.each_ref().map(|it| scope.spawn(|| it.watch(clock, &timeline.load)));
         let running =
             Vec::from_iter(rooms.into_iter().map(|it| scope.spawn(move || it.run(clock))));
-        (Vec::from_iter(running.into_iter().map(join)), cutting.map(join))
+        (Vec::from_iter(running.into_iter().map(join)), cutting.map(join), watching.map(join))
     });
     for (outcome, late) in outcomes.iter_mut().zip(late) {
         outcome.figures.firewall_late_seconds = late?;
     }
+    let testimonies = testimonies.into_iter().collect::<Result<Vec<_>>>()?;
+    outcomes.iter_mut().for_each(|it| it.figures.testimony = testimonies[it.side].clone());
     outcomes.iter().try_for_each(|outcome| outcome.save(&results))?;
     report::publish(&outcomes, &args.out)
 }

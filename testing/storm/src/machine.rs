@@ -8,6 +8,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
+use twinvol_drill::disk::make_mounts_private;
 use twinvol_rig::{Side, join};
 
 use crate::clock::Clock;
@@ -16,9 +17,7 @@ use crate::outcome::Outcome;
 use crate::plan::{Plan, Rates, Schedule};
 use crate::report;
 use crate::room::{Room, Site};
-
-/// Of the node's log, kept beside the result if something went wrong.
-const LOG_TAIL_LINES: usize = 150;
+use crate::witness::Witness;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -41,12 +40,13 @@ pub(crate) struct Args {
     /// A directory on the disk for the node
     #[arg(long)]
     dir: PathBuf,
-    /// Where the result goes
+    /// Where the result and the node's log go
     #[arg(long)]
     out: PathBuf,
     #[arg(long, default_value = "target/release/twinvol")]
     twinvol: PathBuf,
-    /// The link's port. The next one carries the pair's keys and records of what was written
+    /// The link's port. The next one carries the pair's keys and records of what was written, and
+    /// over UDP the probes of the network
     #[arg(long, default_value_t = 7788, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
     /// The share of pairs that flap
@@ -99,11 +99,10 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     fs::create_dir_all(&args.dir)?;
     fs::create_dir_all(&args.out)?;
     let scratch = TempDir::with_prefix_in("twinvol-storm-", &args.dir)?;
-    let log = scratch.path().join("log");
     let site = Site {
         binary: args.twinvol.canonicalize().context("no twinvol there; see --twinvol")?,
         dir: scratch.path().join("node"),
-        log: log.clone(),
+        log: args.out.join(format!("{pair}{}.log", side.name())),
         namespace: None,
         peer_host: hosts[(usize::from(args.index) + hosts.len() / 2) % hosts.len()].clone(),
         link_port: args.port,
@@ -118,13 +117,6 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     let outcome = take_part(&plan, pair, side, site, Clock::starting_at(args.start.into()))
         .unwrap_or_else(|error| unfinished(format!("{error:#}")));
     outcome.save(&args.out)?;
-    let split_uncut = !plan.role(pair).is_cut && outcome.figures.tally.splits > 0;
-    if !outcome.is_clean() || split_uncut {
-        let log = fs::read_to_string(log).unwrap_or_default();
-        let lines = Vec::from_iter(log.lines());
-        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
-        fs::write(args.out.join(format!("{}.log", outcome.name())), tail)?;
-    }
     let problems = Vec::from_iter(outcome.trouble.iter().chain(&outcome.breaches.examples));
     println!("{} finished: {}", outcome.name(), problems.first().map_or("clean", |it| it));
     Ok(report::exit_code(outcome.breaches.total(), outcome.trouble.iter().len()))
@@ -132,17 +124,26 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 
 fn take_part(plan: &Plan, pair: u16, side: Side, site: Site, clock: Clock) -> Result<Outcome> {
     ensure!(clock.now() < 0.0, "it was started {:.0} s after the storm", clock.now());
-    let ports = site.link_port..=site.link_port;
-    let firewall = plan.role(pair).is_cut.then(|| Firewall::new(None, ports)).transpose()?;
+    let role = plan.role(pair);
+    let _keeps_the_mounts =
+        (!role.power_losses.is_empty()).then(make_mounts_private).transpose()?;
+    let firewall =
+        role.is_cut.then(|| Firewall::new(None, [(site.link_port, role)])).transpose()?;
+    let scratch = site.dir.parent().context("the node's directory has no parent")?;
+    let witness = Witness::new(&site.peer_host, site.side_channel_port, scratch)?;
     let room = Room::set_up(plan, pair, side, site, clock)?;
-    let timeline = plan.timeline();
+    let timeline = &plan.timeline();
     println!("ready {:.0} s early; the read-back begins at {:.0} s", -clock.now(), timeline.end);
     thread::scope(|scope| {
-        let cutting = firewall.as_ref().map(|it| scope.spawn(|| it.follow(clock, timeline.cuts())));
+        let cutting = firewall.as_ref().map(|it| scope.spawn(|| it.follow(clock, timeline)));
+        let watching = scope.spawn(|| witness.watch(clock, &timeline.load));
         let mut outcome = room.run(clock);
-        match cutting.map_or(Ok(0.0), join) {
-            Ok(late) => outcome.figures.firewall_late_seconds = late,
-            Err(error) => outcome.trouble = Some(format!("{error:#}")),
+        match (cutting.map_or(Ok(0.0), join), join(watching)) {
+            (Ok(late), Ok(testimony)) => {
+                outcome.figures.firewall_late_seconds = late;
+                outcome.figures.testimony = testimony;
+            }
+            (Err(error), _) | (_, Err(error)) => outcome.trouble = Some(format!("{error:#}")),
         }
         Ok(outcome)
     })

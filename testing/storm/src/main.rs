@@ -2,7 +2,8 @@
 //!
 //! Nothing directs a storm. Each [`room`] holds one node and its load, works out its part from
 //! the [`plan`], follows the [`clock`], and leaves an [`outcome`], which [`report`] merges with the
-//! others. [`local`] runs all rooms on one machine, and [`machine`] runs one.
+//! others. [`local`] runs all rooms on one machine, and [`machine`] runs one. On each machine a
+//! [`witness`] records the stalls that are not the nodes' doing.
 
 mod clock;
 mod firewall;
@@ -13,6 +14,7 @@ mod outcome;
 mod plan;
 mod report;
 mod room;
+mod witness;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

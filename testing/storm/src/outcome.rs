@@ -1,6 +1,7 @@
 //! What one room found. Its size does not depend on the rate, and is bounded for any duration.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -9,6 +10,7 @@ use twinvol_rig::Side;
 
 use crate::histogram::{Coarse, Fine};
 use crate::plan::Plan;
+use crate::witness::Testimony;
 
 const EXTENSION: &str = "outcome";
 const MAX_EXAMPLES: usize = 8;
@@ -86,12 +88,19 @@ pub(crate) struct Figures {
     pub writes_in_time: u64,
     pub reads: u64,
     pub blocks_read_back: u64,
-    /// From a kill to the node's next answer, at most.
+    /// From a kill or a power loss to the node's next answer, at most.
     pub outage_seconds: f64,
 
     pub tally: Tally,
     pub kills: u64,
     pub kills_mid_resync: u64,
+    pub power_losses: u64,
+    /// Those that found writes in the disk's cache.
+    pub power_losses_with_stakes: u64,
+    /// The first of its splits, if the pair is never cut.
+    pub partings: Vec<Parting>,
+    /// Of the machine that it ran on.
+    pub testimony: Testimony,
     pub was_diverged: bool,
     /// From the last heal; `None` if the pair was not level when the load's last idle spell ended.
     pub level_seconds: Option<f64>,
@@ -104,6 +113,20 @@ pub(crate) struct Figures {
     pub slots: Vec<Slot>,
     /// For each slot, from one room on each machine.
     pub machine: Vec<MachineUse>,
+}
+
+/// From a split until the pair mirrored again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    pub span: Range<f64>,
+    pub cause: Cause,
+}
+
+/// Why a node says that it is separated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    TooSlow,
+    Other,
 }
 
 /// From the node's log, while the load ran.
@@ -158,10 +181,6 @@ impl Outcome {
 
     pub(crate) fn name(&self) -> String {
         format!("{}{}", self.pair, Side::BOTH[self.side].name())
-    }
-
-    pub(crate) fn is_clean(&self) -> bool {
-        self.trouble.is_none() && self.breaches.total() == 0
     }
 
     pub(crate) fn save(&self, dir: &Path) -> Result<()> {

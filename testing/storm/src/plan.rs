@@ -30,6 +30,9 @@ pub(crate) struct Schedule {
     pub idle_seconds: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Leave out the lossy links, and the power losses, which need FUSE and loop devices
+    #[arg(long)]
+    pub plain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,8 @@ pub(crate) struct Plan {
 /// One pair's part.
 pub(crate) struct Role {
     pub is_cut: bool,
+    /// Its link loses packets between the cuts, and half of those let some through.
+    pub is_lossy: bool,
     /// By side.
     pub writes: [bool; 2],
     /// Of the whole pair.
@@ -64,11 +69,25 @@ pub(crate) struct Role {
     pub winner: Side,
     /// This node is killed in the resync that follows this heal.
     pub kills: Vec<(Side, f64)>,
+    /// This node's disk loses its power at this time.
+    pub power_losses: Vec<(Side, f64)>,
 }
 
 impl Role {
     pub(crate) fn both_write(&self) -> bool {
         self.writes == [true; 2]
+    }
+
+    /// The worst that befalls it.
+    pub(crate) fn kind(&self) -> &'static str {
+        match () {
+            _ if self.both_write() => "two writers",
+            _ if !self.power_losses.is_empty() => "power losses",
+            _ if !self.kills.is_empty() => "kills",
+            _ if self.is_lossy => "lossy link",
+            _ if self.is_cut => "only cut",
+            _ => "not cut",
+        }
     }
 }
 
@@ -89,6 +108,10 @@ pub(crate) struct Timeline {
 impl Timeline {
     pub(crate) fn slot(&self, time: f64) -> usize {
         floor(time / self.slot_seconds)
+    }
+
+    pub(crate) fn slots_within(&self, span: &Range<f64>) -> Range<usize> {
+        self.slot(span.start) + 1..self.slot(span.end)
     }
 
     pub(crate) fn cuts(&self) -> impl Iterator<Item = &Range<f64>> {
@@ -158,6 +181,22 @@ impl Plan {
         spells.into_iter().step_by(2).collect()
     }
 
+    /// One in each third of the storm: the writer while it is alone, the other node just after a
+    /// heal, and then both at once.
+    fn power_losses(&self, pair: u16, writer: Side) -> Vec<(Side, f64)> {
+        let mut rng = Rng::with_seed(self.schedule.seed + u64::from(pair));
+        let flaps = self.timeline().flaps;
+        let [alone, behind, both] = [0.0, 1.0, 2.0]
+            .map(|third| &flaps[floor((third + rng.f64()) / 3.0 * flaps.len() as f64)]);
+        let blackout = both.end + 1.5 * rng.f64();
+        vec![
+            (writer, alone.start.midpoint(alone.end)),
+            (writer.other(), behind.end + 0.2 + 0.8 * rng.f64()),
+            (writer, blackout),
+            (writer.other(), blackout),
+        ]
+    }
+
     pub(crate) fn role(&self, pair: u16) -> Role {
         let is_cut = pair < self.cut_pairs;
         let writes_per_second = match self.rates {
@@ -179,8 +218,12 @@ impl Plan {
             kills.extend(Side::BOTH.into_iter().cycle().zip(heals).take(4));
             kills.sort_by(|one, other| one.1.total_cmp(&other.1));
         }
+        let is_rough = is_cut && !self.schedule.plain;
+        let loses_power = is_rough && !both_write && kills.is_empty() && pair % 20 == 3;
         Role {
             is_cut,
+            is_lossy: is_rough && pair % 13 == 5,
+            power_losses: if loses_power { self.power_losses(pair, winner) } else { Vec::new() },
             writes: Side::BOTH.map(|side| both_write || side == winner),
             writes_per_second,
             blocks: floor(writes_per_second * f64::from(self.working_seconds))

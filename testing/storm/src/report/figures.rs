@@ -1,12 +1,16 @@
 //! What happened, and what it cost.
 
-use super::{Pair, Spread, Storm, duration, mib, table};
+use std::collections::BTreeMap;
+
+use super::{Pair, Spread, Storm, duration, mib, stalls, table};
 use crate::histogram::Fine;
-use crate::outcome::{Cost, Figures, MachineUse};
+use crate::outcome::{Cost, Figures, MachineUse, Slot};
 use crate::plan::Rates;
 
 pub(super) fn tables(storm: &Storm) -> String {
-    [events(storm), latency(storm), throughput(storm), idle(storm), machines(storm)].concat()
+    [events, latency, kinds, throughput, idle, machines, stalls::summary]
+        .map(|it| it(storm))
+        .concat()
 }
 
 fn events(storm: &Storm) -> String {
@@ -24,9 +28,15 @@ fn events(storm: &Storm) -> String {
     let resync_seconds: f64 =
         storm.pairs.iter().map(|pair| pair.most(|it| it.tally.resync_seconds)).sum();
     let disk = storm.total(|it| it.sizes.last().map_or(0, |size| size.disk_bytes));
+    let in_calm = |of: fn(&Slot) -> u64| {
+        let slots = storm.timeline.slots_within(&storm.timeline.calm);
+        storm.total(|it| it.slots.get(slots.clone()).into_iter().flatten().map(of).sum()) as f64
+    };
+    let cpu_per_write = in_calm(|it| it.cpu_millis as u64) / 1e3 / in_calm(|it| it.latency.count());
     let rows = [
         ("Pairs checked", storm.pairs.len().to_string()),
         ("with two writers", pairs(|pair| pair.role.both_write()).to_string()),
+        ("with a lossy link", pairs(|pair| pair.role.is_lossy).to_string()),
         ("diverged, and resolved", pairs(|pair| pair.nodes[0].figures.was_diverged).to_string()),
         ("Splits", of_pairs(|it| it.tally.splits).to_string()),
         ("Meetings interrupted", of_pairs(|it| it.tally.meetings_cut).to_string()),
@@ -36,7 +46,10 @@ fn events(storm: &Storm) -> String {
         ("mean duration", duration(resync_seconds / resyncs as f64)),
         ("Kills", storm.total(|it| it.kills).to_string()),
         ("in the middle of a resync", storm.total(|it| it.kills_mid_resync).to_string()),
-        ("longest from a kill to the next answer", most(|it| it.outage_seconds)),
+        ("Power losses", storm.total(|it| it.power_losses).to_string()),
+        ("with writes in the cache", storm.total(|it| it.power_losses_with_stakes).to_string()),
+        ("Longest from either to the next answer", most(|it| it.outage_seconds)),
+        ("Both nodes' CPU for a write, before the storm", format!("{:.0} us", cpu_per_write * 1e6)),
         ("Reads checked under load", storm.total(|it| it.reads).to_string()),
         ("Disk space of all nodes", format!("{:.1} GiB", disk as f64 / f64::from(1 << 30))),
         ("Latest cut or heal", most(|it| it.firewall_late_seconds)),
@@ -65,6 +78,26 @@ fn latency(storm: &Storm) -> String {
         row("all, with the cuts' stalls", |it| &it.all),
     ];
     table(["Writes", "count", "p50", "p99", "max", "median pair's p99", "worst pair's p99"], rows)
+}
+
+fn kinds(storm: &Storm) -> String {
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    for pair in &storm.pairs {
+        let is_busy = matches!(storm.plan.rates, Rates::Each { usual, .. } if pair.role.writes_per_second > usual);
+        kinds.entry((is_busy, pair.role.kind())).or_default().push(pair);
+    }
+    let row = |((is_busy, kind), pairs): ((bool, &str), Vec<&Pair>)| {
+        let each = |of: fn(&Pair) -> f64| Spread::of_pairs(pairs.iter().copied(), of);
+        [
+            format!("{kind}{}", if is_busy { ", busy" } else { "" }),
+            pairs.len().to_string(),
+            cell(&each(|pair| pair.latency(|it| &it.all).percentile(99)), duration),
+            cell(&each(|pair| pair.most(|it| it.all.max_seconds())), duration),
+            cell(&each(|pair| pair.level_seconds()), duration),
+        ]
+    };
+    let head = ["Kind of pair: median (worst)", "pairs", "p99 of all", "slowest write", "level"];
+    table(head, kinds.into_iter().map(row))
 }
 
 fn throughput(storm: &Storm) -> String {
@@ -121,7 +154,7 @@ fn idle(storm: &Storm) -> String {
 fn machines(storm: &Storm) -> String {
     let timeline = &storm.timeline;
     let row = |(name, span): (&str, &std::ops::Range<f64>)| {
-        let slots = timeline.slot(span.start) + 1..timeline.slot(span.end);
+        let slots = timeline.slots_within(span);
         let mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
         let most = |values: Vec<f64>| values.into_iter().fold(f64::NAN, f64::max);
         let machine = |it: &Figures, of: fn(&MachineUse) -> u64| {
@@ -129,7 +162,7 @@ fn machines(storm: &Storm) -> String {
                 it.machine.get(slots.clone()).into_iter().flatten().map(|it| of(it) as f64),
             )
         };
-        let node = |it: &Figures, of: fn(&crate::outcome::Slot) -> f64| {
+        let node = |it: &Figures, of: fn(&Slot) -> f64| {
             Vec::from_iter(it.slots.get(slots.clone()).into_iter().flatten().map(of))
         };
         let each = |of: &dyn Fn(&Figures) -> f64| Spread::of_nodes(storm.nodes(), of);

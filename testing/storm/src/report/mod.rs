@@ -2,6 +2,7 @@
 
 mod figures;
 mod plot;
+mod stalls;
 mod targets;
 
 use std::fmt::Write;
@@ -202,6 +203,10 @@ pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
     let breaches = outcomes.iter().map(|node| node.breaches.total()).sum();
     let mut text = format!("# {}\n\n{}", storm.title(), figures::tables(&storm));
     text += &targets::render(&targets);
+    let splits = Vec::from_iter(stalls::uncut_splits(&storm).into_iter().map(|it| it.account));
+    let waits = stalls::long_waits(&storm, targets::ONE_WRITERS_LONGEST_WAIT);
+    text += &list("Went alone without a cut", &splits);
+    text += &list("One writer, and a long wait", &waits);
     text += &list("Not checked", &storm.unchecked);
     text += &list("Broken", &examples);
     let verdict = match (breaches, storm.unchecked.len()) {
@@ -223,7 +228,10 @@ pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
     )?;
     fs::create_dir_all(out)?;
     fs::write(out.join("report.md"), &text)?;
-    fs::write(out.join("problems.txt"), [storm.unchecked.clone(), examples].concat().join("\n"))?;
+    fs::write(
+        out.join("problems.txt"),
+        [storm.unchecked.clone(), examples, splits, waits].concat().join("\n"),
+    )?;
     fs::write(out.join("pairs.csv"), figures::pairs_csv(&storm))?;
     fs::write(out.join("storm.svg"), plot::over_time(&storm).to_string())?;
     eprintln!("The report, the plot and a line for each pair are in {}.", out.display());

@@ -1,9 +1,10 @@
 //! Each target, judged on the whole and on the worst pair.
 
-use super::{Pair, Spread, Storm, duration, mib, table};
+use super::{Pair, Spread, Storm, duration, mib, stalls, table};
 use crate::clock::floor;
+use crate::histogram::Fine;
 use crate::outcome::{Breach, Cost, Figures, Outcome, Size};
-use crate::plan::Timeline;
+use crate::plan::{Rates, Timeline};
 
 /// Each node's lone writes, and then each node's mirrored ones. A storm is far too short to fill
 /// a history, so it is the rate that says for how many flaps a backup is recognised.
@@ -12,6 +13,7 @@ const GENERATIONS_PER_SPLIT: f64 = 4.0;
 const MIN_WRITES_FOR_P99: u64 = 100;
 /// A working set goes on filling for a while, and an allocator keeps some slack.
 const GROWTH_ALLOWED: f64 = 1.25;
+pub(super) const ONE_WRITERS_LONGEST_WAIT: f64 = 0.3;
 
 pub(super) struct Verdict {
     /// `None` if there was nothing to measure.
@@ -79,10 +81,63 @@ fn promises(storm: &Storm) -> Vec<Target> {
     promises.map(promise).into()
 }
 
-fn speeds(storm: &Storm) -> Vec<Target> {
-    let uncut = storm.pairs.iter().filter(|pair| !pair.role.is_cut);
-    let splits = Spread::of_pairs(uncut, |pair| pair.most(|it| it.tally.splits as f64));
+fn uncut(storm: &Storm) -> Vec<Target> {
+    let uncut = || storm.pairs.iter().filter(|pair| !pair.role.is_cut);
+    let count = |pair: &Pair| pair.most(|it| it.tally.splits as f64);
+    let splits = stalls::uncut_splits(storm);
+    let unexplained = |pair: &Pair| {
+        let unrecorded = count(pair) - pair.most(|it| it.partings.len() as f64);
+        let its = splits.iter().filter(|it| it.pair == pair.number && !it.is_explained);
+        unrecorded + its.count() as f64
+    };
+    vec![
+        never("No pair that was not cut splits", &Spread::of_pairs(uncut(), count)),
+        never("None does unless its machines stall", &Spread::of_pairs(uncut(), unexplained)),
+    ]
+}
 
+fn one_writer(storm: &Storm) -> Vec<Target> {
+    let pairs = || storm.pairs.iter().filter(|pair| !pair.role.both_write());
+    let all = Fine::sum(pairs().flat_map(|pair| pair.nodes).map(|node| &node.figures.all));
+    let target = |name, limit, of: fn(&Fine) -> f64| {
+        let each = Spread::of_pairs(pairs(), |pair| of(&pair.latency(|it| &it.all)));
+        at_most(name, limit, of(&all), &each, duration)
+    };
+    vec![
+        target("With one writer, p99 of all writes is at most 50 ms", 0.05, |it| it.percentile(99)),
+        target(
+            "With one writer, none waits over 300 ms",
+            ONE_WRITERS_LONGEST_WAIT,
+            Fine::max_seconds,
+        ),
+    ]
+}
+
+/// With the clients, and whatever else runs there. The worst is the calm or the storm.
+fn shared_machine(storm: &Storm) -> Vec<Target> {
+    let (Rates::Uneven { .. }, timeline) = (storm.plan.rates, &storm.timeline) else {
+        return Vec::new();
+    };
+    let share = |span| {
+        let slots = storm
+            .outcomes
+            .iter()
+            .filter_map(|it| it.figures.machine.get(timeline.slots_within(span)));
+        let shares = Vec::from_iter(slots.flatten().map(|it| it.cpu_percent as f64 / 100.0));
+        shares.iter().sum::<f64>() / shares.len() as f64
+    };
+    let spells = [(&timeline.calm, "before the storm"), (&timeline.storm, "in the storm")];
+    let each = Spread::of(spells.into_iter().map(|(span, name)| (share(span), name.to_owned())));
+    vec![at_most(
+        "It takes at most 25% of the machine",
+        0.25,
+        share(&timeline.load),
+        &each,
+        percent,
+    )]
+}
+
+fn speeds(storm: &Storm) -> Vec<Target> {
     let slowdown = Spread::of_pairs(&storm.pairs, |pair| {
         let (during, before) = (pair.latency(|it| &it.resyncing), pair.latency(|it| &it.calm));
         let is_known = during.count().min(before.count()) >= MIN_WRITES_FOR_P99;
@@ -101,10 +156,9 @@ fn speeds(storm: &Storm) -> Vec<Target> {
     };
     let offered = storm.pairs.iter().map(|pair| pair.role.writes_per_second).sum();
     vec![
-        never("No pair that was not cut splits", &splits),
         at_most("p99 in resyncs is at most 2x that before", 2.0, whole_slowdown, &slowdown, times),
         at_most("No write waits over 1.5 s", 1.5, waits.max(), &waits, duration),
-        at_most("Level within 60 s of the last flap", 60.0, level.max(), &level, duration),
+        at_most("Level within 30 s of the last flap", 30.0, level.max(), &level, duration),
         at_most(
             "Throughput is within 10% of the rate offered",
             0.1,
@@ -162,13 +216,16 @@ fn sizes(storm: &Storm) -> Vec<Target> {
             halves(timeline, ends.zip(figures.slots.iter().map(|slot| slot.rss_kib)))
         }),
         idle("An idle node has at most 32 MiB", f64::from(32 << 20), |it| it.rss_bytes as f64, mib),
-        idle("An idle node uses at most 0.5% of a core", 0.005, |it| it.cores, percent),
+        idle("An idle node uses at most 0.1% of a core", 0.001, |it| it.cores, percent),
         idle("An idle node has at most 6 threads", 6.0, |it| it.threads as f64, count),
     ]
 }
 
 pub(super) fn judge(storm: &Storm) -> Vec<Target> {
-    [promises(storm), speeds(storm), sizes(storm)].into_iter().flatten().collect()
+    [promises, uncut, one_writer, speeds, shared_machine, sizes]
+        .iter()
+        .flat_map(|it| it(storm))
+        .collect()
 }
 
 pub(super) fn render(targets: &[Target]) -> String {

@@ -15,6 +15,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use twinvol_drill::content::Content;
+use twinvol_drill::disk::Disk;
 use twinvol_rig::nbd::Address;
 use twinvol_rig::{Namespace, Node, Settings, Side, join};
 
@@ -30,6 +31,7 @@ const AFTER_HEAL_SECONDS: f64 = 2.0;
 const NOTICE_SECONDS: f64 = 2.0;
 /// Writes that a kill left unanswered are in doubt too, and the record does not list them.
 const UNANSWERED_ALLOWANCE: usize = 256;
+const MAX_PARTINGS: usize = 200;
 
 /// Where a room is.
 pub(crate) struct Site {
@@ -53,6 +55,8 @@ pub(crate) struct Room {
     role: Role,
     content: Content,
     node: Node,
+    /// Only a node that is to lose its power has one of these, which is in memory.
+    disk: Option<Disk>,
     side_channel: SideChannel,
     watches_machine: bool,
 }
@@ -81,6 +85,8 @@ impl Room {
         let side_channel = site.namespace.as_ref().map_or_else(open, |room| room.enter(open))?;
         let theirs = side_channel.swap(&(plan.clone(), pair))?;
         ensure!(theirs == (plan.clone(), pair), "the other room was given another command");
+        let role = plan.role(pair);
+        let disk = (!role.power_losses.is_empty()).then(|| Disk::new(&site.dir)).transpose()?;
         let node = Node::new(Settings {
             binary: site.binary,
             log: site.log,
@@ -90,7 +96,7 @@ impl Room {
             listen: format!("0.0.0.0:{}", site.link_port),
             peer: format!("{}:{}", site.peer_host, site.link_port),
             nbd: Address::Unix(std::path::absolute(site.dir.with_extension("nbd"))?),
-            dir: site.dir,
+            dir: if disk.is_some() { site.dir.join("node") } else { site.dir },
             http: None,
             config: site.config,
             namespace: site.namespace,
@@ -105,12 +111,13 @@ impl Room {
             timeline: plan.timeline(),
             pair,
             side,
-            role: plan.role(pair),
+            role,
             content: Content {
                 salt: fastrand::Rng::with_seed(plan.schedule.seed ^ u64::from(pair) << 32)
                     .u64(..1 << 63),
             },
             node,
+            disk,
             side_channel,
             watches_machine: site.watches_machine,
         };
@@ -132,15 +139,15 @@ impl Room {
         let Room { role, side, timeline, content, .. } = self;
         let (side, content, uri) = (*side, *content, self.node.uri());
         let load = Load { role, side, timeline, clock, content, uri, has_diverged };
-        let mut record = thread::scope(|scope| {
+        let (watched, mut record) = thread::scope(|scope| {
             let loading = scope.spawn(|| load.run());
-            self.watch(clock, &mut story, has_diverged, outcome);
-            join(loading)
+            (self.watch(clock, &mut story, has_diverged, outcome), join(loading))
         });
         let summary = story::summarise(&story.events, &timeline.load);
         self.measure(&record, &summary, &mut outcome.figures);
         outcome.breaches.absorb(std::mem::take(&mut record.breaches));
         self.judge(&record, &story, outcome);
+        watched?;
         let mut sendings = self.side_channel.swap(&summary.sendings)?;
         sendings.extend_from_slice(&summary.sendings);
         self.judge_amounts(&record, &sendings, outcome);
@@ -182,6 +189,9 @@ impl Room {
             slot.was_resyncing = overlaps(&summary.resyncing, start..end);
         }
         figures.tally = summary.tally;
+        if !self.role.is_cut {
+            figures.partings = summary.partings.iter().take(MAX_PARTINGS).cloned().collect();
+        }
         figures.level_seconds = summary.level_since.map(|at| (at - timeline.storm.end).max(0.0));
         (figures.reads, figures.outage_seconds) = (record.reads, record.outage_seconds);
     }

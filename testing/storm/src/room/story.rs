@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::path::Path;
 
 use crate::clock::Clock;
-use crate::outcome::Tally;
+use crate::outcome::{Cause, Parting, Tally};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Event {
     /// It was mirroring, and no longer is.
-    Separated,
+    Separated(Cause),
     /// The link was lost before mirroring began.
     MeetingEnded,
     /// A verdict that copies at most what changed.
@@ -33,7 +33,10 @@ fn parse(message: &str) -> Option<Event> {
     Some(match message {
         "mirroring" => Event::Mirroring,
         "level with the other node" => Event::Level,
-        _ if starts(&["separated, "]) => Event::Separated,
+        _ if starts(&["separated, "]) => Event::Separated(match message.ends_with("too slowly") {
+            true => Cause::TooSlow,
+            false => Cause::Other,
+        }),
         _ if starts(&["lost the link: "]) => Event::MeetingEnded,
         _ if starts(&["verdict: only one", "verdict: neither", "verdict: both nodes are new"]) => {
             Event::Reconciling
@@ -68,6 +71,7 @@ pub(super) struct Summary {
     pub apart: Vec<Range<f64>>,
     /// From a verdict until level, or until interrupted.
     pub resyncing: Vec<Range<f64>>,
+    pub partings: Vec<Parting>,
     pub sendings: Vec<Sending>,
     /// `None` if it is not level now.
     pub level_since: Option<f64>,
@@ -113,8 +117,11 @@ pub(super) fn summarise(events: &[(f64, Event)], span: &Range<f64>) -> Summary {
     for &(time, event) in events {
         let (tally, counts) = (&mut summary.tally, u64::from(span.contains(&time)));
         match event {
-            Event::Separated | Event::Killed => {
-                tally.splits += counts * u64::from(event == Event::Separated);
+            Event::Separated(_) | Event::Killed => {
+                if let (Event::Separated(cause), 1) = (event, counts) {
+                    tally.splits += 1;
+                    summary.partings.push(Parting { span: time..f64::INFINITY, cause });
+                }
                 let had_begun = matches!(previous, Event::Mirroring | Event::Sending(_));
                 tally.resyncs_cut += counts * u64::from(had_begun && resyncing.is_some());
                 apart.get_or_insert(time);
@@ -131,7 +138,12 @@ pub(super) fn summarise(events: &[(f64, Event)], span: &Range<f64>) -> Summary {
                 tally.blocks_to_send += counts * blocks;
                 summary.sendings.push((blocks, unlevel.unwrap_or(time)..time));
             }
-            Event::Mirroring => summary.apart.extend(apart.take().map(|since| since..time)),
+            Event::Mirroring => {
+                summary.apart.extend(apart.take().map(|since| since..time));
+                if let Some(Parting { span, .. }) = summary.partings.last_mut() {
+                    span.end = span.end.min(time);
+                }
+            }
             Event::Level => {
                 unlevel = None;
                 summary.level_since.get_or_insert(time);

@@ -3,6 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+use twinvol_drill::disk::Unflushed;
+
 use super::Room;
 use super::story::{Event, Story};
 use super::usage::{self, Machine, Reading};
@@ -13,6 +16,8 @@ const SIZE_SAMPLES: u32 = 8;
 /// How long after a heal a victim's resync is waited for.
 const AMBUSH_SECONDS: f64 = 3.0;
 const DOWN_SECONDS: f64 = 0.3;
+/// For a flush, in which the most is at stake.
+const FLUSH_WAIT: Duration = Duration::from_millis(50);
 const MAX_CRASHES: u64 = 10;
 
 #[derive(Clone, Copy)]
@@ -23,6 +28,7 @@ enum Duty {
     EndIdle(usize),
     MeasureSize,
     Kill,
+    LosePower,
 }
 
 impl Room {
@@ -41,6 +47,8 @@ impl Room {
         duties.extend(samples.map(|time| (time, Duty::MeasureSize)));
         let kills = self.role.kills.iter().filter(|(victim, _)| *victim == self.side);
         duties.extend(kills.map(|&(_, heal)| (heal, Duty::Kill)));
+        let losses = self.role.power_losses.iter().filter(|(victim, _)| *victim == self.side);
+        duties.extend(losses.map(|&(_, time)| (time, Duty::LosePower)));
         duties.sort_by(|one, other| one.0.total_cmp(&other.0));
         duties
     }
@@ -51,7 +59,7 @@ impl Room {
         story: &mut Story,
         has_diverged: &AtomicBool,
         outcome: &mut Outcome,
-    ) {
+    ) -> Result<()> {
         let Outcome { figures, breaches, .. } = outcome;
         let (mut machine, mut slot_began, mut idle_began) = (Machine::default(), None, None);
         let read = || Reading::of(&self.node, clock.now());
@@ -90,9 +98,30 @@ impl Room {
                     figures.kills += 1;
                     figures.kills_mid_resync += u64::from(self.kill_in_resync(clock, time, story));
                 }
+                Duty::LosePower => {
+                    figures.power_losses += 1;
+                    figures.power_losses_with_stakes += u64::from(self.lose_power(clock, story)?);
+                }
             }
         }
         story.catch_up();
+        Ok(())
+    }
+
+    /// Half of the sectors that were not flushed are lost. Says whether there were any.
+    fn lose_power(&self, clock: Clock, story: &mut Story) -> Result<bool> {
+        let disk = self.disk.as_ref().context("this disk cannot lose its power")?;
+        disk.hang_in_flush(0, FLUSH_WAIT);
+        let killed = clock.now();
+        self.node.begin_kill();
+        let at_stake = disk.lose_power(Unflushed::SectorsKept(0.5), &mut fastrand::Rng::new());
+        self.node.retire();
+        story.catch_up();
+        story.events.push((killed, Event::Killed));
+        disk.power_on()?;
+        clock.sleep_until(killed + DOWN_SECONDS);
+        self.node.spawn();
+        Ok(at_stake > 0)
     }
 
     /// A small resync can be quicker than the kill. Says whether the node died before it was level.

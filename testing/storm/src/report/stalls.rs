@@ -1,0 +1,169 @@
+//! The machines' own stalls, and which of them explain a split that no cut caused.
+
+use std::ops::Range;
+
+use super::{Pair, Spread, Storm, duration, table};
+use crate::outcome::{Cause, Figures};
+use crate::witness::{Probe, Stall, Testimony};
+
+/// A pair that was not cut, and went alone.
+pub(super) struct Split {
+    pub pair: u16,
+    pub is_explained: bool,
+    pub account: String,
+}
+
+/// How long a node waits by default, and what may hold it up.
+type Patience = (f64, &'static [Probe]);
+const FOR_LINK: Patience = (0.03, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip]);
+const FOR_PEER: Patience = (0.25, &Probe::ALL);
+
+/// The longest comes first. A link that loses packets counts as too slow as well.
+fn patiences(cause: Cause) -> &'static [Patience] {
+    match cause {
+        Cause::TooSlow => &[FOR_PEER, FOR_LINK],
+        Cause::Other => &[FOR_LINK],
+    }
+}
+
+/// The time within `window` in which any of the stalls was going on.
+fn covered<'a>(stalls: impl Iterator<Item = &'a Stall>, window: &Range<f64>) -> f64 {
+    let mut spans = Vec::from_iter(stalls.map(|stall| &stall.span));
+    spans.sort_by(|one, other| one.start.total_cmp(&other.start));
+    let (mut sum, mut reached) = (0.0, window.start);
+    for span in spans {
+        let end = span.end.min(window.end);
+        sum += (end - span.start.max(reached)).max(0.0);
+        reached = reached.max(end);
+    }
+    sum
+}
+
+/// A probe misses the start of a stall, so it is enough that stalls cover half a patience, out of
+/// the two before the split.
+fn explains<'a>(stalls: impl Iterator<Item = &'a Stall> + Clone, at: f64, cause: Cause) -> bool {
+    patiences(cause).iter().any(|(patience, probes)| {
+        let stalls = stalls.clone().filter(|stall| probes.contains(&stall.probe));
+        covered(stalls, &(at - 2.0 * patience..at)) >= patience / 2.0
+    })
+}
+
+impl Pair<'_> {
+    /// How far each node's clock is ahead of the first's.
+    fn clocks(&self) -> [f64; 2] {
+        [0.0, self.nodes[0].figures.testimony.peer_ahead_seconds]
+    }
+
+    /// Of both machines, by the first's clock, each with its node's name.
+    fn stalls(&self) -> Vec<(String, Stall)> {
+        let of_node = |(node, ahead): (&crate::outcome::Outcome, f64)| {
+            let moved = |Stall { probe, span }: &Stall| {
+                (node.name(), Stall { probe: *probe, span: span.start - ahead..span.end - ahead })
+            };
+            Vec::from_iter(node.figures.testimony.stalls.iter().map(moved))
+        };
+        self.nodes.into_iter().zip(self.clocks()).flat_map(of_node).collect()
+    }
+
+    /// The longest stall of each probe on each machine that reaches into `window`.
+    fn stalls_in(&self, window: Range<f64>) -> String {
+        let mut stalls = self.stalls();
+        stalls.retain(|(_, it)| it.span.start < window.end && window.start < it.span.end);
+        stalls.sort_by_key(|(node, it)| (node.clone(), it.probe as usize));
+        stalls.dedup_by_key(|(node, it)| (node.clone(), it.probe));
+        let tell = |(node, it): &(String, Stall)| {
+            format!("{node}'s {} {}", it.probe.name(), duration(it.seconds()))
+        };
+        match stalls.is_empty() {
+            true => "no stall".to_owned(),
+            false => Vec::from_iter(stalls.iter().map(tell)).join(", "),
+        }
+    }
+
+    /// Both nodes log a split, and it is the one that left first that had a reason.
+    fn splits(&self) -> Vec<Split> {
+        let mut partings = Vec::new();
+        for (node, ahead) in self.nodes.into_iter().zip(self.clocks()) {
+            let each = node.figures.partings.iter();
+            partings.extend(each.map(|it| (it.span.start - ahead, it.span.end - ahead, node, it)));
+        }
+        partings.sort_by(|one, other| one.0.total_cmp(&other.0));
+        partings.dedup_by(|next, first| next.2.side != first.2.side && next.0 < first.1);
+        let stalls = self.stalls();
+        let splits = partings.into_iter().map(|(at, until, node, parting)| {
+            let is_explained = explains(stalls.iter().map(|it| &it.1), at, parting.cause);
+            let account = format!(
+                "{} at {at:.3} s, for {}: {}{}",
+                node.name(),
+                duration(until - at),
+                if is_explained { "" } else { "NOT EXPLAINED by " },
+                self.stalls_in(at - 2.0 * patiences(parting.cause)[0].0..at),
+            );
+            Split { pair: self.number, is_explained, account }
+        });
+        splits.collect()
+    }
+}
+
+/// The unexplained come first.
+pub(super) fn uncut_splits(storm: &Storm) -> Vec<Split> {
+    let uncut = storm.pairs.iter().filter(|pair| !pair.role.is_cut);
+    let mut splits = Vec::from_iter(uncut.flat_map(Pair::splits));
+    splits.sort_by_key(|split| split.is_explained);
+    splits
+}
+
+/// For each pair with one writer whose slowest write took over `limit`, the worst first.
+pub(super) fn long_waits(storm: &Storm, limit: f64) -> Vec<String> {
+    let pairs = storm.pairs.iter().filter(|pair| !pair.role.both_write());
+    let waits = Spread::of(pairs.map(|pair| {
+        let side = pair.role.winner.index();
+        let Figures { all, slowest_at, .. } = &pair.nodes[side].figures;
+        let (due, wait) = (slowest_at - pair.clocks()[side], all.max_seconds());
+        let (name, stalls) = (pair.nodes[side].name(), pair.stalls_in(due..due + wait));
+        let kind = pair.role.kind();
+        (wait, format!("{name} ({kind}) waited {} from {due:.3} s: {stalls}", duration(wait)))
+    }));
+    waits.0.into_iter().rev().filter(|(wait, _)| *wait > limit).map(|(_, line)| line).collect()
+}
+
+pub(super) fn summary(storm: &Storm) -> String {
+    let row = |name: String, of: &dyn Fn(&Testimony) -> f64, show: fn(f64) -> String| {
+        let each = Spread::of_nodes(storm.nodes(), |it| of(&it.testimony));
+        [name, show(each.median()), show(each.max())]
+    };
+    let count = |count: f64| count.to_string();
+    let mut rows = vec![
+        row("usual round trip".into(), &|it| it.median_round_trip, duration),
+        row("packets lost".into(), &|it| it.packets_lost.into(), count),
+    ];
+    for probe in Probe::ALL {
+        let lengths = |it: &Testimony| {
+            Vec::from_iter(it.stalls.iter().filter(|it| it.probe == probe).map(Stall::seconds))
+        };
+        let over = |it: &Testimony| lengths(it).iter().filter(|&&it| it > 0.03).count() as f64;
+        let longest = |it: &Testimony| lengths(it).into_iter().fold(0.0, f64::max);
+        rows.push(row(format!("{}: stalls over 30 ms", probe.name()), &over, count));
+        rows.push(row(format!("{}: the longest", probe.name()), &longest, duration));
+    }
+    table(["The machines' own probes", "median machine", "worst"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stall_of_the_right_kind_time_and_length_explains_a_split() {
+        let explained = |probe, spans: &[(f64, f64)], cause| {
+            let stalls = Vec::from_iter(spans.iter().map(|it| Stall { probe, span: it.0..it.1 }));
+            explains(stalls.iter(), 10.0, cause)
+        };
+        assert!(explained(Probe::Silence, &[(9.98, 10.5)], Cause::Other));
+        assert!(!explained(Probe::Silence, &[(9.0, 9.9), (10.0, 10.5)], Cause::Other));
+        assert!(!explained(Probe::Disk, &[(9.7, 10.5)], Cause::Other));
+        assert!(explained(Probe::Disk, &[(9.7, 10.5)], Cause::TooSlow));
+        assert!(!explained(Probe::Disk, &[(9.9, 10.0), (9.9, 10.0)], Cause::TooSlow));
+        assert!(explained(Probe::Disk, &[(9.7, 9.8), (9.9, 10.0)], Cause::TooSlow));
+    }
+}
