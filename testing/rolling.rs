@@ -20,6 +20,10 @@ fn upgraded(node: &Node, release: &str) -> Node {
     node
 }
 
+fn memo_format_of_both(node: &Node) -> u64 {
+    node.status()["formats"]["memo"].as_u64().unwrap()
+}
+
 /// A sale through either node is read through the other.
 #[track_caller]
 fn assert_mirror(a: &Node, b: &Node, sale: u8) {
@@ -80,4 +84,35 @@ fn nodes_that_are_two_releases_apart_name_both_and_level_once_the_older_is_upgra
     let a = upgraded(&pair.a, "next");
     assert_mirror(&a, &b, 1);
     assert_eq!(b.client().read(8192, 7).unwrap(), b"between");
+}
+
+#[test]
+fn a_new_format_waits_until_both_nodes_read_it_and_until_then_a_node_can_go_back() {
+    let pair = depot();
+    let format = memo_format_of_both(&pair.a);
+    for (sale, end) in [(1, Node::stop as fn(&Node)), (3, Node::kill)] {
+        let b = upgraded(&pair.b, "next");
+        assert_mirror(&pair.a, &b, sale);
+        assert_eq!(memo_format_of_both(&b), format);
+        pair.a.stop();
+        b.client().write(8192, &[sale]).unwrap();
+        end(&b);
+
+        pair.b.start();
+        pair.a.start();
+        assert_mirror(&pair.a, &pair.b, sale + 1);
+        assert_eq!(pair.a.client().read(8192, 1).unwrap(), [sale]);
+        assert_eq!(pair.b.status()["losses"].as_array().unwrap().len(), 0);
+        pair.b.run("audit", &[]).ok();
+    }
+
+    let (b, a) = (upgraded(&pair.b, "next"), upgraded(&pair.a, "next"));
+    assert_mirror(&a, &b, 5);
+    assert_eq!(memo_format_of_both(&b), format + 1);
+    b.stop();
+    let refusal = pair.b.run("serve", &[]).refused();
+    assert!(refusal.contains(&format!("format {}", format + 1)), "{refusal}");
+    b.start();
+    assert_mirror(&a, &b, 6);
+    a.run("verify", &[]).ok();
 }

@@ -11,7 +11,7 @@ use twinvol_history::Tip;
 
 use crate::memo::{Cargo, Extent, Memo, Unsent};
 
-const FORMAT: u8 = 6;
+pub const FORMAT: u8 = 6;
 /// Format 1 had no head, and never began with a zero.
 const OLDEST_FORMAT: u8 = 2;
 

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::api::decode_plain;
+use crate::api::{Formats, decode_plain};
 
 /// A new field or message needs no new protocol. One that older programs would misread does.
 pub(crate) const PROTOCOLS: Protocols = Protocols { oldest: 17, newest: 17 };
@@ -28,6 +28,8 @@ pub(crate) struct Program {
     pub(crate) protocols: Protocols,
     #[n(2)]
     pub(crate) vocabulary: Vocabulary,
+    #[cbor(n(3), default)]
+    pub(crate) formats: Formats,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

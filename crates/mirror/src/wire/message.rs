@@ -7,6 +7,7 @@ use super::decision::DecisionMessage;
 use super::feed::{Ordered, OrderedDiscriminants};
 use super::forms::tagged;
 use super::greeting::{Kind, PROTOCOLS, Program, Vocabulary};
+use crate::api::Formats;
 
 /// The steps of a decision travel inside [`Ordered`], and are numbered in that family from here on.
 const FIRST_DECISION: u8 = 32;
@@ -108,6 +109,11 @@ families! {
 
 impl Program {
     pub(crate) fn ours(release: &str) -> Program {
-        Program { release: release.to_owned(), protocols: PROTOCOLS, vocabulary: vocabulary() }
+        Program {
+            release: release.to_owned(),
+            protocols: PROTOCOLS,
+            vocabulary: vocabulary(),
+            formats: Formats::OURS,
+        }
     }
 }

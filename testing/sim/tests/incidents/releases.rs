@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ciborium::{Value, cbor};
-use twinvol_mirror::{Event, Export, Reply, Request, Rule, State};
+use twinvol_mirror::{Event, Export, Formats, Reply, Request, Rule, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_store::offset_of;
 
@@ -58,6 +58,7 @@ fn a_node_levels_with_a_later_release_that_has_more_fields_messages_and_protocol
         _ => with_greeting(from, message, |greeting| {
             be_release(greeting, "9.1.0", [17, 18]);
             field(greeting, &[0, 2]).as_array_mut().unwrap().push(7.into());
+            *field(greeting, &[0, 3]) = cbor!({ 0 => 99, 1 => 99 }).unwrap();
             edit_hello(greeting, |hello| {
                 let generations = field(hello, &[4, 0]).as_array_mut().unwrap();
                 let newest = generations.last_mut().unwrap().as_array_mut().unwrap();
@@ -71,6 +72,7 @@ fn a_node_levels_with_a_later_release_that_has_more_fields_messages_and_protocol
     let status = depot.nodes[A].status();
     assert_eq!(status.state, State::Connected);
     assert_eq!((status.peer_version.as_deref(), status.protocol), (Some("9.1.0"), Some(17)));
+    assert_eq!(status.formats, Some(Formats::OURS));
     let read = Request::Read { export: Export::Volume, offset: offset_of(1), length: 1 };
     assert_eq!(depot.ask(A, read), Reply::Data(vec![vec![SALE].into()]));
 }

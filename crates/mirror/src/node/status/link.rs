@@ -47,6 +47,7 @@ impl Node {
         status.peer = ledger.peer.clone();
         status.peer_version = self.memory.peers_release.clone();
         status.protocol = self.parts.out.protocol();
+        status.formats = self.parts.out.formats();
         status.linked = self.parts.out.link.is_some();
         status.hindrance = self.hindrance();
         status.rule = self.memory.last_rule;
