@@ -6,6 +6,7 @@ use serde_json::json;
 use twinvol_rig::{Node, PATIENCE, Pair, run};
 
 use crate::audit::{assert_one, settled};
+use crate::settings::set;
 use crate::support::*;
 
 /// XFS refuses anything under 300 MB.
@@ -52,6 +53,31 @@ fn makes_the_volume_exclusive(script: &str, layout: &str) {
         assert!(entry["layout"].as_str().unwrap().contains(layout), "{entry}");
     }
     assert_only_one_writes(&pair.a, &pair.b);
+}
+
+#[test]
+fn set_makes_a_volume_exclusive_and_shared_again_under_a_client() {
+    let pair = depot().start();
+    let mut client = Qemu::holding(&pair.a);
+    assert!(client.write(0, 1));
+    set(&pair.b, &["access=exclusive"]);
+    wait_for_access(&pair.a, "exclusive", "the stricter holds");
+    pair.wait_for("connected");
+    assert_held(&pair.b);
+    assert!(client.write(1, 1));
+
+    set(&pair.a, &["auto_merge=true"]);
+    set(&pair.b, &["access=", "auto_merge=true"]);
+    pair.nodes().iter().for_each(|node| wait_for_access(node, "shared", "merges by itself"));
+    pair.wait_for("connected");
+    assert_both_write(&pair);
+    assert!(client.write(2, 1));
+
+    set(&pair.a, &["access=exclusive"]);
+    wait_for_access(&pair.b, "exclusive", "the stricter holds");
+    pair.wait_for("connected");
+    assert_held(&pair.b);
+    assert!(client.write(3, 1));
 }
 
 #[test]

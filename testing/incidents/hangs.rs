@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
-use twinvol_host::disk::{DiskEngine, Files, engine};
+use twinvol_host::disk::{Files, engine};
 use twinvol_host::system::vigil;
 use twinvol_memo_file::Saver;
 use twinvol_rig::nbd::Client;
@@ -142,7 +142,7 @@ fn the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory() {
     disk.remount();
     let (files, poll) = (Files::open(&directory, true).unwrap(), Poll::new().unwrap());
     let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-    let mut engine = engine(DiskEngine::IoUring, files, waker).unwrap();
+    let mut engine = engine(files, waker).unwrap();
     disk.forget_metadata();
 
     let (submitted, has_submitted) = mpsc::channel();
@@ -312,7 +312,7 @@ fn a_save_that_hangs_in_the_memos_ring_keeps_the_directory_locked() {
     let directory = Directory::new(disk.join(""));
     drop(directory.lock().unwrap());
     let (mut memo, _) = MemoFile::open(directory.memo()).unwrap();
-    memo.use_engine(DiskEngine::IoUring);
+    memo.use_ring();
     vigil::keep(true);
     let (mut saver, (go_on, is_over)) = (Saver::new(memo.found()), mpsc::channel::<()>());
     let saves = thread::spawn(move || {

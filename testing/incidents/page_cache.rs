@@ -39,7 +39,8 @@ fn of_two_syncs_that_run_together_neither_succeeds_over_a_lost_page() {
         let files = with_a_doomed_page(&disk);
         let mut poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-        let mut engine = engine(choice, files, waker).unwrap();
+        choice.choose();
+        let mut engine = engine(files, waker).unwrap();
         (0..2).for_each(|id| engine.queue(OpId(id), SYNC));
         let (mut outcomes, mut events) = (Vec::new(), Events::with_capacity(4));
         while outcomes.len() < 2 {

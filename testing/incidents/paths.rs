@@ -2,6 +2,7 @@
 
 use twinvol_rig::{Link, PATIENCE, Pair, Side, run};
 
+use crate::settings::set;
 use crate::support::*;
 
 /// It never leaves a link, however busy the machine is. So writes go on only if another path takes them.
@@ -40,6 +41,24 @@ fn sell_through_a_cut_of_either_path(pair: Pair) -> Pair {
     load.finish(&mut record);
     pair.assert_level(&record);
     pair
+}
+
+#[test]
+fn set_gives_a_running_pair_its_second_path() {
+    let pair = depot().cuttable().config("patience = '0s'\nlink_timeout = '5m'").start();
+    pair.link().add_lan();
+    let [at_a, at_b] =
+        [0, 1].map(|at| format!("['{}:7788', '{}:7788']", Link::HOSTS[at], Link::LAN_HOSTS[at]));
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..100);
+    set(&pair.a, &[&format!("listen={at_a}"), &format!("peer={at_b}")]);
+    set(&pair.b, &[&format!("listen={at_b}"), &format!("peer={at_a}")]);
+    wait_for_paths(&pair, [true, true]);
+    pair.link().cut();
+    wait_for_paths(&pair, [false, true]);
+    load.assert_advancing();
+    load.finish(&mut record);
+    pair.assert_level(&record);
 }
 
 #[test]

@@ -137,6 +137,26 @@ fn serve_over_tls(pair: &twinvol_rig::Pair) -> std::path::PathBuf {
 }
 
 #[test]
+fn set_opens_nbd_to_the_network_together_with_its_tls() {
+    let pair = depot().cuttable().init();
+    let (host, depots) = (twinvol_rig::Link::HOSTS[0], serve_over_tls(&pair));
+    let (plain, certified) =
+        (format!("nbd://{host}"), format!("nbds://{host}/?tls-certificates={}", text(&depots)));
+    let ask =
+        |node: &twinvol_rig::Node, uri: &str| run(node.command("nbdinfo").args(["--size", uri]));
+    pair.a.run("set", &["nbd_tls="]).refused();
+    pair.a.run("set", &["nbd_tls=", "nbd=127.0.0.1:10809"]).ok();
+    ask(&pair.a, "nbd://127.0.0.1").ok();
+    ask(&pair.b, &certified).refused();
+
+    let files = "{certificate='../depot/server-cert.pem', key='../depot/server-key.pem', \
+                 client_ca='../depot/ca-cert.pem'}";
+    pair.a.run("set", &[&format!("nbd_tls={files}"), "nbd=0.0.0.0:10809"]).ok();
+    ask(&pair.b, &plain).refused();
+    ask(&pair.b, &certified).ok();
+}
+
+#[test]
 fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority() {
     let pair = depot().cuttable().init();
     let [rogue, stranger, anonymous] =

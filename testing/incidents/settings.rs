@@ -1,9 +1,11 @@
 //! What changes while a node runs: its settings, its key, and the scrub's progress.
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 
 use serde_json::json;
-use twinvol_rig::{Node, wait_until};
+use twinvol_rig::nbd::Address;
+use twinvol_rig::{Node, PATIENCE, Settings, unused_address, wait_until};
 
 use crate::audit::{assert_one, settled};
 use crate::support::*;
@@ -29,7 +31,8 @@ fn set_takes_effect_at_once_keeps_comments_and_is_audited() {
     pair.a.run("set", &["scrub_per_second="]).ok();
     assert!(scrubbed_bytes(&pair.a).is_some());
     assert_mentions(&file(&pair.a), "mind the old disks\n# until may");
-    assert_mentions(&pair.a.run("set", &["auto_merge=true"]).ok(), "at the next start");
+    pair.b.stop();
+    assert_mentions(&pair.b.run("set", &["auto_merge=true"]).ok(), "at the next start");
 
     let before = file(&pair.a);
     for (bad, reason) in [
@@ -43,6 +46,94 @@ fn set_takes_effect_at_once_keeps_comments_and_is_audited() {
         assert_mentions(&pair.a.run("set", &["hold_grace=1s", bad]).refused(), reason);
         assert_eq!(file(&pair.a), before);
     }
+}
+
+#[track_caller]
+pub(crate) fn set(node: &Node, assignments: &[&str]) {
+    assert_mentions(&node.run("set", assignments).ok(), "is in effect");
+}
+
+#[test]
+fn every_port_of_a_pair_moves_under_a_client_that_goes_on_writing() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot().http());
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..100);
+    let [at_a, at_b, http, admin, nbd] = [(); 5].map(|()| unused_address());
+    set(&pair.a, &[&format!("listen={at_a}"), &format!("http={http}"), &format!("admin={admin}")]);
+    set(&pair.b, &[&format!("listen={at_b}"), &format!("peer={at_a}"), "http="]);
+    set(&pair.a, &[&format!("peer={at_b}"), &format!("nbd={nbd}")]);
+    pair.wait_for("connected");
+    assert_eq!(pair.a.status()["paths"][0]["address"], at_b);
+    load.assert_advancing();
+    load.finish(&mut record);
+
+    let old_ports =
+        pair.nodes().map(|it| [it.settings.listen.clone(), it.settings.http.clone().unwrap()]);
+    for old in old_ports.into_iter().flatten().chain([fleet.address("york")]) {
+        assert!(TcpStream::connect(&old).is_err(), "{old} is open");
+    }
+    let old_socket = pair.scratch().join("a.nbd");
+    assert!(!old_socket.exists());
+    assert_eq!(pair.a.status()["uri"], format!("nbd://{nbd}/depot"));
+    let moved =
+        Node::new(Settings { nbd: Address::Tcp(nbd), http: Some(http), ..pair.a.settings.clone() });
+    record.assert_in(&mut moved.client(), "a's new port");
+    assert_mentions(&http_get(&moved, "/metrics"), "twinvol_");
+    let inventory = fs::read_to_string(fleet.file("inventory")).unwrap();
+    fs::write(fleet.file("inventory"), inventory.replace(&fleet.address("york"), &admin)).unwrap();
+    fleet.run(&["set", "--all", "carry_per_day=0", "--yes"]).ok();
+
+    let socket = pair.scratch().join("new.nbd");
+    set(&pair.a, &[&format!("nbd=unix:{}", text(&socket))]);
+    fs::remove_file(&socket).unwrap();
+    let uri = Address::Unix(socket.clone()).export("");
+    wait_until("its socket is made again", || pair.a.connect(&uri, PATIENCE).is_ok());
+    pair.a.stop();
+    assert!(!socket.exists() && !old_socket.exists());
+}
+
+#[test]
+fn a_port_that_cannot_be_opened_is_refused_and_nothing_else_changes() {
+    let pair = depot().http().nbd_over_tcp().start();
+    let (before, taken, free) = (file(&pair.a), unused_address(), unused_address());
+    let _squatter = TcpListener::bind(&taken).unwrap();
+    for (bad, reason) in [
+        (format!("listen={taken}"), "in use"),
+        (format!("admin={taken}"), "in use"),
+        (format!("admin={free}"), "in use"),
+        (format!("nbd={taken}"), "in use"),
+        ("nbd=unix:absent/nbd".into(), "its directory exists"),
+        ("nbd_tls={certificate='c', key='k', client_ca='ca'}".into(), "right pem file"),
+    ] {
+        let refusal = pair.a.run("set", &["scrub_per_second=0", &format!("http={free}"), &bad]);
+        assert_mentions(&refusal.refused(), reason);
+        assert_eq!(file(&pair.a), before);
+        assert!(scrubbed_bytes(&pair.a).is_some() && TcpStream::connect(&free).is_err());
+        assert_mentions(&http_get(&pair.a, "/metrics"), "twinvol_");
+        TcpStream::connect(&pair.a.settings.listen).unwrap();
+        pair.a.client().write(0, b"sale").unwrap();
+    }
+    assert!(!settled(&pair.a).to_string().contains("scrub_per_second"));
+}
+
+#[test]
+fn the_way_to_the_disks_changes_under_load_and_a_crash_then_loses_nothing() {
+    let pair = depot().start();
+    let budget = pair.scratch().join("budget");
+    let on = ["trailing_memo=true", "carry_per_day=0", "disk_engine=threads"];
+    let off = ["carry_per_day=", "disk_engine=", "machine_budget=off", "trailing_memo="];
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..100);
+    for change in on.into_iter().chain([&*format!("machine_budget={}", text(&budget))]).chain(off) {
+        pair.nodes().iter().for_each(|node| set(node, &[change]));
+        load.assert_advancing();
+    }
+    assert!(budget.exists() || pair.a.log().contains("outside the machine's resync budget"));
+    pair.nodes().iter().for_each(|node| node.kill());
+    load.finish_interrupted(&mut record);
+    pair.start();
+    pair.assert_level(&record);
 }
 
 #[test]

@@ -90,6 +90,39 @@ fn the_service_moves_on_request_and_a_stop_outlasts_both_daemons() {
 }
 
 #[test]
+fn import_is_refused_on_both_nodes_until_the_service_is_stopped() {
+    let pair = depot().size_bytes(MIB).start();
+    let image = pair.scratch().join("image");
+    std::fs::write(&image, [7; 1 << 20]).unwrap();
+    let _on_a = StandIn::on(&pair.a, 600);
+    await_state(&pair.a, "serving");
+    let _on_b = StandIn::on(&pair.b, 600);
+    await_state(&pair.b, "standby");
+    for node in pair.nodes() {
+        assert_mentions(&node.run("import", &[text(&image), "--yes"]).refused(), "service stop");
+        assert_eq!(node.reader().read(0, 1).unwrap(), [0]);
+    }
+    twinvol_rig::run(pair.b.command(BINARY).args(["service", "stop", text(&pair.b.settings.dir)]))
+        .ok();
+    await_state(&pair.a, "stopped");
+    pair.a.run("import", &[text(&image), "--yes"]).ok();
+    assert_eq!(pair.b.reader().read(0, 1).unwrap(), [7]);
+}
+
+#[test]
+fn set_refuses_what_would_break_the_services_mount() {
+    let pair = depot().start();
+    let _on_a = StandIn::on(&pair.a, 600);
+    let record =
+        || std::fs::read_to_string(pair.a.settings.dir.join("service")).unwrap_or_default();
+    twinvol_rig::wait_until("the service is recorded", || record().contains("takeover_seconds"));
+    for change in ["nbd=unix:other.sock", "access=shared", "auto_merge=true"] {
+        assert_mentions(&pair.a.run("set", &[change]).refused(), "service unset");
+    }
+    pair.a.run("set", &["access=exclusive"]).ok();
+}
+
+#[test]
 fn a_level_pair_that_should_serve_and_does_not_is_critical() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());

@@ -24,7 +24,7 @@ impl Handle {
     }
 
     fn attach_here(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { starter, lock, attempts, identity, config, stranded, reserve }) =
+        let (directory, Opener { waker, lock, attempts, identity, config, stranded, reserve }) =
             (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
@@ -67,7 +67,7 @@ impl Handle {
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
         ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");
         let meter = gauge.meter.clone();
-        let engine = starter.engine(files)?;
+        let engine = twinvol_host::disk::engine(files, waker.clone())?;
         let disk = Box::new(NewDisk { store, engine, gauge, home: config.home, memo_shares_disk });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         *self.meter.lock().expect("nothing panics with it") = meter;

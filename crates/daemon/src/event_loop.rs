@@ -20,7 +20,6 @@ use twinvol_admin::report::latency::Syncs;
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{CopyReport, Damage, Progress, Report, health, summary};
 use twinvol_admin::tls::Credentials;
-use twinvol_host::directory::changes::Values;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::directory::{Directory, Space};
 use twinvol_host::disk::Engine;
@@ -42,7 +41,7 @@ use super::attach::NOT_NEEDED;
 use super::clients::Clients;
 use super::drive::Drive;
 use super::gauge::Gauge;
-use super::handle::{Call, Handle};
+use super::handle::{Call, Handle, StartAdmin};
 use super::link::{Link, Wish};
 use super::machine::Machine;
 use super::memo::MemoWriter;
@@ -86,7 +85,7 @@ pub(super) struct Parts {
     pub(super) memo: MemoWriter,
     pub(super) memo_shares_disk: bool,
     pub(super) credentials: Credentials,
-    pub(super) values: Values,
+    pub(super) start_admin: StartAdmin,
     pub(super) nbd_listener: Socket,
     pub(super) nbd_tls: Option<super::clients::tls::Certificates>,
     /// The moment that the node's `now` counts from.
@@ -180,7 +179,7 @@ impl EventLoop {
         settings: &Settings,
         config: &Config,
     ) -> io::Result<(EventLoop, Handle)> {
-        let (poll, waker) = (parts.poll, parts.opener.starter.waker.clone());
+        let (poll, waker) = (parts.poll, parts.opener.waker.clone());
         let registry = poll.registry();
         let mut signals = Signals::new([SIGTERM, SIGINT])?;
         registry.register(&mut signals, token::SIGNALS, Interest::READABLE)?;
@@ -243,18 +242,20 @@ impl EventLoop {
             disk_ops: Vec::new(),
         };
         let meter = Arc::new(Mutex::new(event_loop.gauge.meter.clone()));
+        let in_effect = Arc::new((settings.clone(), event_loop.link.own_key()).into());
         let (directory, opener) = (parts.directory, Arc::new(parts.opener));
         Ok((
             event_loop,
             Handle {
-                values: Arc::new(parts.values.into()),
+                start_admin: parts.start_admin,
+                in_effect,
                 calls: sender,
                 waker,
                 apart: parts.apart,
                 directory,
                 opener,
                 ports: Ports::default(),
-                nbd_tls: parts.nbd_tls,
+                nbd_tls: Arc::new(parts.nbd_tls.into()),
                 meter,
             },
         ))
@@ -554,14 +555,25 @@ impl EventLoop {
             }
             Call::Retune(settings) => {
                 let config = settings.node_config(Duration::ZERO);
-                self.node.retune(&config);
+                self.node.retune(now, &config);
                 self.link.set_periods(config.periods());
                 self.waiter.set_busy_poll(settings.busy_poll);
                 self.stop_limit = config.periods().stop();
                 if let Some(machine) = &mut self.machine {
                     machine.retune(&settings, config.scrub_bytes_per_second);
                 }
+                self.settings = *settings;
             }
+            Call::SetRoutes(routes) => {
+                if let Some(down) = self.link.set_routes(now, routes) {
+                    self.node.handle(now, down);
+                }
+            }
+            Call::SetMachine(machine) => {
+                self.machine = machine.map(|it| *it);
+                *self.node.share() = Default::default();
+            }
+            Call::SetCertificates(certificates) => self.clients.set_certificates(certificates),
             Call::AuditSetting(act) => self.node.audit_setting(*act),
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");

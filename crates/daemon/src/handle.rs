@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use mio::Waker;
 use socket2::Socket;
+use twinvol_admin::control::admin::Roster;
 use twinvol_admin::report::{Report, health};
 use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::Directory;
-use twinvol_host::directory::changes::Values;
+use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::queue::{self, Consumer, Producer};
@@ -20,6 +21,8 @@ use twinvol_mirror::{
 
 use super::clients::tls::Certificates;
 use super::gauge::Meter;
+use super::link::Routes;
+use super::machine::Machine;
 use super::notices;
 use super::observers::{MAX_UNREAD, News};
 use super::opener::{NewDisk, Opener};
@@ -35,6 +38,8 @@ const RECORDS_PATIENCE: Duration = Duration::from_secs(12);
 const UNRECORDED: &str = "this node's disk is full or hangs, and has yet to record this decision; it \
     may still take effect once that disk is back, so see to the disk, and then check `twinvol status`";
 
+pub(super) type StartAdmin = fn(Socket, Roster, Handle) -> std::io::Result<()>;
+
 pub(super) enum Call {
     Report(Sender<Report>),
     Subscribe(Producer<News>),
@@ -45,6 +50,9 @@ pub(super) enum Call {
     Request(Request, Sender<Result<Reply, RequestError>>),
     SetCredentials(Credentials, Sender<()>),
     Retune(Box<Settings>),
+    SetRoutes(Routes),
+    SetMachine(Option<Box<Machine>>),
+    SetCertificates(Option<Certificates>),
     AuditSetting(Box<Act>),
     /// The link's port at this place in `listen` has been opened.
     Listen(usize, Socket),
@@ -64,9 +72,11 @@ pub struct Handle {
     pub(super) directory: Directory,
     pub(super) opener: Arc<Opener>,
     pub(super) ports: Ports,
-    /// The settings as they were last read.
-    pub(super) values: Arc<Mutex<Values>>,
-    pub(super) nbd_tls: Option<Certificates>,
+    /// Starts the admin API, which can itself change the settings that call for it.
+    pub(super) start_admin: StartAdmin,
+    /// With this node's key.
+    pub(super) in_effect: Arc<Mutex<(Settings, PublicKey)>>,
+    pub(super) nbd_tls: Arc<Mutex<Option<Certificates>>>,
     /// That of the disk which is in service.
     pub(super) meter: Arc<Mutex<Meter>>,
 }
@@ -115,7 +125,8 @@ impl Handle {
         let meter = self.meter.lock().expect("nothing panics with it").clone();
         report.space = meter.space(report.spare_bytes);
         report.findings.extend(self.ports.findings());
-        report.findings.extend(self.nbd_tls.as_ref().and_then(Certificates::finding));
+        let nbd_tls = self.nbd_tls.lock().expect("nothing panics with it").clone();
+        report.findings.extend(nbd_tls.as_ref().and_then(Certificates::finding));
         report.findings.extend(meter.no_reserve.finding());
         health::assess(&mut report);
         report

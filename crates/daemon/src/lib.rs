@@ -27,6 +27,7 @@ mod gauge;
 mod handle;
 mod http;
 pub mod link;
+mod listening;
 mod machine;
 mod memo;
 mod notices;
@@ -58,7 +59,7 @@ use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::memo::MemoFile;
 use twinvol_host::directory::settings::{NbdAddress, Settings};
 use twinvol_host::directory::{Directory, Lock, ballast, keys};
-use twinvol_host::disk::{Engine, Files};
+use twinvol_host::disk::{self, Engine, Files};
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::clock::Moment;
 use twinvol_host::system::service::{Supervisor, owner};
@@ -69,11 +70,10 @@ use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
 use self::gauge::Gauge;
-use self::handle::Call;
 pub use self::handle::{Handle, Pending};
 use self::memo::MemoWriter;
 pub use self::observers::News;
-use self::opener::{Opener, Starter};
+use self::opener::Opener;
 use self::reserve::SharedReserve;
 
 pub fn serve(directory: &Directory) -> Result<()> {
@@ -91,24 +91,20 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
     MemoFile::check_format(directory.memo())?;
     let poll = Poll::new()?;
-    let starter = Starter {
-        choice: settings.disk_engine.unwrap_or_default(),
-        waker: Arc::new(Waker::new(poll.registry(), token::WAKER)?),
-    };
+    let waker = Arc::new(Waker::new(poll.registry(), token::WAKER)?);
+    settings.disk_engine.unwrap_or_default().choose();
     let apart = Apart::new()?;
-    if let Some(certificates) = nbd_tls.clone() {
-        let _it_never_ends = apart.spawn("certificates", move || certificates.follow_files());
-    }
+    nbd_tls.iter().for_each(|it| it.follow_files(&apart));
 
     // The store's files never leave this thread's table.
     let ((opened, is_open), (go_on, cue)) = (mpsc::channel(), mpsc::channel());
-    let theirs = (directory.clone(), settings.clone(), lock.clone(), starter.clone());
+    let theirs = (directory.clone(), settings.clone(), lock.clone(), waker.clone());
     let recovery = apart.spawn("start", move || {
-        let (directory, settings, lock, starter) = theirs;
+        let (directory, settings, lock, waker) = theirs;
         let files = open_store(&directory, &settings, &lock)?;
         opened.send(())?;
         let (config, memo): (Config, Option<Vec<u8>>) = cue.recv()?;
-        recover(&directory, &settings, &starter, files, config, memo.as_deref())
+        recover(&directory, &settings, &waker, files, config, memo.as_deref())
     });
     if is_open.recv().is_err() {
         return recovery.wait()?.map(drop);
@@ -128,19 +124,18 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let Settings { trusted_keys, operators, .. } = directory.settings()?;
     let credentials = Credentials::new(&directory.key()?, &trusted_keys)?;
     let settings = Settings { trusted_keys, operators, ..settings };
-    let values = control::settings::values(&settings, credentials.own_key())?;
 
     supervisor.recovering();
     let origin = Moment::now();
-    let (path, Starter { choice, waker }) = (directory.memo(), starter.clone());
+    let (path, memos_waker) = (directory.memo(), waker.clone());
     let open_memo = move || {
         let (mut file, bytes) = MemoFile::open(path)?;
-        file.use_engine(choice);
+        file.use_ring();
         anyhow::Ok((
             file.born_unix_millis(),
             file.may_be_own(),
             bytes,
-            MemoWriter::start(file, waker)?,
+            MemoWriter::start(file, memos_waker)?,
         ))
     };
     let (memo_born, memo_may_be_own, memo_bytes, memo) =
@@ -162,13 +157,13 @@ pub fn serve(directory: &Directory) -> Result<()> {
         memo,
         memo_shares_disk,
         credentials,
-        values,
+        start_admin: control::admin::start,
         nbd_listener,
         nbd_tls,
         origin,
         directory: directory.clone(),
         opener: Opener {
-            starter,
+            waker,
             lock,
             attempts: Default::default(),
             identity: settings.identity(),
@@ -179,13 +174,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     let roster = Roster::new(&directory.key()?, &settings.operators)?;
-    open_ports(&settings, &handle, &roster)?;
-    if let NbdAddress::Unix(path) = settings.nbd.clone() {
-        let node = handle.clone();
-        handle.ports.keep_socket(path, ports::NBD, nbd_listens, move |socket| {
-            Ok(node.call(|answer| Call::ListenForClients(socket, answer)).wait()??)
-        })?;
-    }
+    listening::open_all(&settings, nbd_listens, &handle, &roster)?;
     if directory.invitation().is_some() {
         control::settings::reload_soon(handle.clone(), roster.clone())?;
     }
@@ -200,8 +189,9 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.peer
     );
     scrub::save_now_and_then(handle.clone());
-    let scrub = event_loop.run()?;
-    note_stop(directory.clone(), scrub, &handle.apart);
+    let scrub = event_loop.run();
+    socket_files.0 = handle.ports.socket_files();
+    note_stop(directory.clone(), scrub?, &handle.apart);
     Ok(())
 }
 
@@ -241,7 +231,7 @@ struct Recovered {
 fn recover(
     directory: &Directory,
     settings: &Settings,
-    starter: &Starter,
+    waker: &Arc<Waker>,
     mut files: Files,
     config: Config,
     memo: Option<&[u8]>,
@@ -271,8 +261,9 @@ fn recover(
     files
         .rewrite(&directory.data(), |disk_bytes| reserve.bytes_of(disk_bytes))
         .with_context(|| format!("cannot copy the store in {}", directory.data().display()))?;
-    let gauge = Gauge::start(directory.data(), &files, reserve.clone(), starter.waker.clone())?;
-    let (engine, memo_shares_disk) = (starter.engine(files)?, directory.memo_shares_disk());
+    let gauge = Gauge::start(directory.data(), &files, reserve.clone(), waker.clone())?;
+    let (engine, memo_shares_disk) =
+        (disk::engine(files, waker.clone())?, directory.memo_shares_disk());
     Ok(Recovered { node, reserve, config, engine, gauge, memo_shares_disk })
 }
 
@@ -287,26 +278,6 @@ fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
     let sockets = nbd.into_iter().chain([directory.control_socket()]);
     drop(SocketFiles(sockets.filter(|path| net::is_socket(path)).collect()));
     Ok(lock)
-}
-
-fn open_ports(settings: &Settings, handle: &Handle, roster: &Roster) -> io::Result<()> {
-    for (place, address) in settings.listen.iter().enumerate() {
-        let (node, peer) = (handle.clone(), settings.peer.get(place).unwrap_or(&settings.peer[0]));
-        handle
-            .ports
-            .open_link(address, peer, move |socket| node.tell(Call::Listen(place, socket)))?;
-    }
-    if let Some(address) = &settings.http {
-        let node = handle.clone();
-        handle.ports.open(address, "http", |socket| http::start(socket, node))?;
-    }
-    if let Some(address) = &settings.admin {
-        let (node, roster) = (handle.clone(), roster.clone());
-        handle
-            .ports
-            .open(address, "admin", |socket| control::admin::start(socket, roster, node))?;
-    }
-    Ok(())
 }
 
 fn keep_control_private(directory: &Directory) -> io::Result<()> {
@@ -341,12 +312,7 @@ fn listen_nbd(
 ) -> Result<(Socket, bool)> {
     match &settings.nbd {
         NbdAddress::Unix(path) => socket_files.listen(directory, path),
-        NbdAddress::Tcp(address) => {
-            let socket = ports::listen(address, "nbd")?;
-            let bound = socket.local_addr()?.as_socket().expect("it is a TCP socket");
-            settings.check_nbd_exposure(bound)?;
-            Ok((socket, true))
-        }
+        NbdAddress::Tcp(address) => Ok((listening::nbd_over_tcp(address, settings)?, true)),
     }
 }
 

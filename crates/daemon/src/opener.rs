@@ -1,11 +1,10 @@
 //! What it takes to put a store into service, at a start or by `twinvol attach`.
 
-use std::io;
 use std::sync::{Arc, Mutex};
 
 use mio::Waker;
 use twinvol_host::directory::Lock;
-use twinvol_host::disk::{self, DiskEngine, Engine, Files};
+use twinvol_host::disk::Engine;
 use twinvol_mirror::{Config, Identity, Opened};
 
 use super::gauge::Gauge;
@@ -13,27 +12,13 @@ use super::reserve::SharedReserve;
 
 /// What it takes to open a store for this node. Its descriptors are the same in every table.
 pub(super) struct Opener {
-    pub(super) starter: Starter,
+    pub(super) waker: Arc<Waker>,
     pub(super) lock: Arc<Lock>,
     pub(super) attempts: Mutex<Attempts>,
     pub(super) identity: Identity,
     pub(super) config: Config,
     pub(super) stranded: twinvol_mirror::Stranded,
     pub(super) reserve: SharedReserve,
-}
-
-/// What it takes to put a store's files into service.
-#[derive(Clone)]
-pub(super) struct Starter {
-    pub(super) choice: DiskEngine,
-    pub(super) waker: Arc<Waker>,
-}
-
-impl Starter {
-    /// For the thread that has opened the files. See [`apart`](twinvol_host::system::apart).
-    pub(super) fn engine(&self, files: Files) -> io::Result<Engine> {
-        disk::engine(self.choice, files, self.waker.clone())
-    }
 }
 
 /// The directory of each attach that is under way, by device and inode, and the latest last. One that

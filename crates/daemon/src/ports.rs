@@ -2,9 +2,8 @@
 //! name server or a network that is down must not stop a start, nor hold one up. Nor must a disk that
 //! is too full for a Unix socket's file. Such a file is also made again if it goes.
 
-use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,14 +20,34 @@ use twinvol_host::system::net;
 const RETRY: Duration = Duration::from_secs(1);
 /// How often the name in `listen` is looked up while all is well.
 const FOLLOW: Duration = Duration::from_secs(5);
-const LINK: &str = "listen";
+pub(super) const LINK: &str = "listen";
 /// The name of the clients' socket.
 pub(super) const NBD: &str = "nbd";
 pub(super) const CONTROL: &str = "control";
 
-/// Why each port is not open yet, by the name of its socket, or by [`port_name`].
 #[derive(Clone, Default)]
-pub(super) struct Ports(Arc<Mutex<BTreeMap<String, String>>>);
+pub(super) struct Ports(Arc<Mutex<Vec<Arc<Port>>>>);
+
+struct Port {
+    /// The setting that names it, or [`CONTROL`].
+    setting: &'static str,
+    /// Of a Unix socket.
+    file: Option<PathBuf>,
+    /// Held while it gets a socket, so that none comes after it has been closed.
+    state: Mutex<State>,
+    /// Why it is not open yet.
+    trouble: Mutex<Option<String>>,
+}
+
+enum State {
+    /// With its latest TCP socket, which another thread serves.
+    Wanted(Option<Socket>),
+    Closed,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics with it")
+}
 
 /// May block.
 pub(super) fn listen(address: &HostPort, setting: &str) -> Result<Socket> {
@@ -40,10 +59,6 @@ fn cannot_listen(address: &HostPort, setting: &str) -> String {
     format!("cannot listen on {address}; free it, or change `{setting}` in twinvol.toml")
 }
 
-fn port_name(address: &HostPort, setting: &str) -> String {
-    format!("{setting} {address}")
-}
-
 impl Ports {
     /// Gives the socket to `serve`: at once if it can, and otherwise from a thread that keeps trying.
     pub(super) fn open(
@@ -52,31 +67,28 @@ impl Ports {
         setting: &'static str,
         serve: impl FnOnce(Socket) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let name = port_name(address, setting);
-        match address.literal().map(|_| listen(address, setting)) {
-            Some(Ok(socket)) => return serve(socket),
-            Some(Err(error)) => self.note(&name, &error),
+        let (port, address) = (self.add(setting, None), address.clone());
+        match address.literal().map(|_| listen(&address, setting)) {
+            Some(Ok(socket)) => return port.hand_over(socket, serve),
+            Some(Err(error)) => port.note(Err(error)),
             None => {}
         }
-        let (ports, address) = (self.clone(), address.clone());
         let keep_trying = move || {
             let socket = loop {
+                if port.is_closed() {
+                    return;
+                }
                 match listen(&address, setting) {
                     Ok(socket) => break socket,
-                    Err(error) => ports.note(&name, &error),
+                    Err(error) => port.note(Err(error)),
                 }
                 thread::sleep(RETRY);
             };
-            match serve(socket) {
-                Ok(()) if ports.closed().remove(&name).is_some() => {
-                    log!("listening on {address}")
-                }
-                Ok(()) => {}
-                Err(error) => {
-                    let advice = format!("cannot serve {address}; restart this node");
-                    ports.note(&name, &anyhow::Error::from(error).context(advice));
-                }
+            let served = port.hand_over(socket, serve);
+            if served.is_ok() && lock(&port.trouble).is_some() {
+                log!("listening on {address}");
             }
+            port.note(served.with_context(|| format!("cannot serve {address}; restart this node")));
         };
         thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
     }
@@ -88,21 +100,22 @@ impl Ports {
         peer: &HostPort,
         serve: impl Fn(Socket) + Send + 'static,
     ) -> io::Result<()> {
+        let serve = move |socket| {
+            serve(socket);
+            Ok(())
+        };
         if address.literal().is_some() {
-            return self.open(address, LINK, move |socket| {
-                serve(socket);
-                Ok(())
-            });
+            return self.open(address, LINK, serve);
         }
-        let (ports, name) = (self.clone(), port_name(address, LINK));
-        let mut port = NamedPort { name: address.clone(), peer: peer.clone(), bound: None };
-        let follow = move || loop {
-            let outcome = port.follow(&serve);
-            match &outcome {
-                Ok(()) => drop(ports.closed().remove(&name)),
-                Err(error) => ports.note(&name, error),
+        let port = self.add(LINK, None);
+        let mut named = NamedPort { name: address.clone(), peer: peer.clone(), bound: None };
+        let follow = move || {
+            while !port.is_closed() {
+                let outcome = named.follow(|socket| port.hand_over(socket, &serve));
+                let rest = if outcome.is_ok() { FOLLOW } else { RETRY };
+                port.note(outcome);
+                thread::sleep(rest);
             }
-            thread::sleep(if outcome.is_ok() { FOLLOW } else { RETRY });
         };
         thread::Builder::new().name("port".into()).spawn(follow).map(drop)
     }
@@ -116,42 +129,82 @@ impl Ports {
         listens: bool,
         mut serve: impl FnMut(Socket) -> Result<()> + Send + 'static,
     ) -> io::Result<()> {
+        let port = self.add(name, Some(path.clone()));
         if !listens {
-            self.note(name, &explain(io::ErrorKind::StorageFull.into(), &path));
+            port.note(Err(explain(io::ErrorKind::StorageFull.into(), &path)));
         }
         let parent = |path: &Path| path.with_file_name(".").metadata().ok().as_ref().map(inode);
-        let (ports, first_parent) = (self.clone(), parent(&path));
+        let first_parent = parent(&path);
         let mut file = SocketFile { own: path.symlink_metadata().ok().filter(|_| listens), path };
         let keep = move || loop {
             thread::sleep(RETRY);
             // A directory that has taken the place of this node's may be another node's.
             let is_due = file.is_gone() && (name != CONTROL || parent(&file.path) == first_parent);
-            match if is_due { file.renew(&mut serve) } else { Ok(()) } {
-                Ok(()) => drop(ports.closed().remove(name)),
-                Err(error) => ports.note(name, &error),
+            match *lock(&port.state) {
+                State::Wanted(_) => port.note(if is_due { file.renew(&mut serve) } else { Ok(()) }),
+                State::Closed => return,
             }
         };
         thread::Builder::new().name("port".into()).spawn(keep).map(drop)
     }
 
-    pub(super) fn findings(&self) -> impl Iterator<Item = Finding> {
-        let mut closed = self.closed().clone();
-        let clients = closed.remove(NBD).map(|reason| health::NO_NBD_SOCKET.finding(reason));
-        let reasons = Vec::from_iter(closed.into_values());
-        let others =
-            (!reasons.is_empty()).then(|| health::NOT_LISTENING.finding(reasons.join(". Also, ")));
-        clients.into_iter().chain(others)
-    }
-
-    fn note(&self, name: &str, error: &anyhow::Error) {
-        let reason = format!("{error} ({})", error.root_cause());
-        if self.closed().insert(name.to_owned(), reason.clone()).is_none() {
-            log!("WARNING: {reason}; going on without it, and trying again");
+    /// Nobody can connect to them any more. Those who have connected stay.
+    pub(super) fn close(&self, setting: &str) {
+        let ports = Vec::from_iter(lock(&self.0).extract_if(.., |it| it.setting == setting));
+        for port in ports {
+            let state = std::mem::replace(&mut *lock(&port.state), State::Closed);
+            if let State::Wanted(Some(socket)) = state {
+                let _ = socket.shutdown(Shutdown::Read);
+            }
+            let _it_may_have_gone = port.file.as_ref().map(fs::remove_file);
         }
     }
 
-    fn closed(&self) -> MutexGuard<'_, BTreeMap<String, String>> {
-        self.0.lock().expect("nothing panics with it")
+    pub(super) fn socket_files(&self) -> Vec<PathBuf> {
+        let is_open = |port: &&Arc<Port>| lock(&port.trouble).is_none();
+        lock(&self.0).iter().filter(is_open).filter_map(|it| it.file.clone()).collect()
+    }
+
+    pub(super) fn findings(&self) -> impl Iterator<Item = Finding> {
+        let reasons = |is_nbd: bool| {
+            let ports = lock(&self.0);
+            let ports = ports.iter().filter(|it| (it.setting == NBD) == is_nbd);
+            let reasons = Vec::from_iter(ports.filter_map(|it| lock(&it.trouble).clone()));
+            (!reasons.is_empty()).then(|| reasons.join(". Also, "))
+        };
+        let clients = reasons(true).map(|it| health::NO_NBD_SOCKET.finding(it));
+        clients.into_iter().chain(reasons(false).map(|it| health::NOT_LISTENING.finding(it)))
+    }
+
+    fn add(&self, setting: &'static str, file: Option<PathBuf>) -> Arc<Port> {
+        let state = State::Wanted(None).into();
+        let port = Arc::new(Port { setting, file, state, trouble: None.into() });
+        lock(&self.0).push(port.clone());
+        port
+    }
+}
+
+impl Port {
+    fn is_closed(&self) -> bool {
+        matches!(*lock(&self.state), State::Closed)
+    }
+
+    fn hand_over(
+        &self,
+        socket: Socket,
+        serve: impl FnOnce(Socket) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let State::Wanted(latest) = &mut *lock(&self.state) else { return Ok(()) };
+        *latest = Some(socket.try_clone()?);
+        serve(socket)
+    }
+
+    fn note(&self, outcome: Result<()>) {
+        let trouble = outcome.err().map(|error| format!("{error} ({})", error.root_cause()));
+        let before = std::mem::replace(&mut *lock(&self.trouble), trouble.clone());
+        if let (None, Some(reason)) = (before, trouble) {
+            log!("WARNING: {reason}; going on without it, and trying again");
+        }
     }
 }
 
@@ -163,7 +216,7 @@ struct NamedPort {
 }
 
 impl NamedPort {
-    fn follow(&mut self, serve: impl Fn(Socket)) -> Result<()> {
+    fn follow(&mut self, serve: impl Fn(Socket) -> io::Result<()>) -> Result<()> {
         let bound = self.bind(serve).with_context(|| cannot_listen(&self.name, LINK))?;
         if is_loopback(&bound) && !self.peer.resolve().is_ok_and(|it| it.iter().any(is_loopback)) {
             return Err(anyhow!("{} means {bound} here", self.name).context(
@@ -174,7 +227,7 @@ impl NamedPort {
         Ok(())
     }
 
-    fn bind(&mut self, serve: impl Fn(Socket)) -> Result<SocketAddr> {
+    fn bind(&mut self, serve: impl Fn(Socket) -> io::Result<()>) -> Result<SocketAddr> {
         let mut found = match self.name.resolve() {
             Ok(found) => found,
             // A name server that is down takes no port away.
@@ -186,7 +239,7 @@ impl NamedPort {
         if let Some(bound) = self.bound.filter(|it| found.contains(it)) {
             return Ok(bound);
         }
-        serve(net::listen_tcp(found[0])?);
+        serve(net::listen_tcp(found[0])?)?;
         log!("the link listens at {}, for {}", found[0], self.name);
         Ok(*self.bound.insert(found[0]))
     }

@@ -36,6 +36,10 @@ impl Record {
         Record { is_behind: true, ..Record::default() }
     }
 
+    pub fn has_service(&self) -> bool {
+        self.plan.is_some()
+    }
+
     pub(crate) fn served_last(&self) -> bool {
         self.tenure > self.peers_tenure
     }

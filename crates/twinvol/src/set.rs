@@ -1,21 +1,58 @@
 //! `twinvol set`.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use twinvol_admin::control::Query;
 use twinvol_admin::control::client::Connection;
+use twinvol_daemon::clients;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::Assignment;
-
-use super::setup::reload;
+use twinvol_host::directory::settings::Settings;
+use twinvol_mirror::Access;
+use twinvol_service::Record;
 
 pub(super) fn set(directory: &Directory, assignments: &[Assignment]) -> Result<()> {
-    directory.assign(assignments)?;
-    reload(directory)?;
-    let is_running = Connection::open(directory)?.is_some();
-    for assignment in assignments {
-        match is_running && assignment.is_live() {
-            true => say!("{assignment} is in effect."),
-            false => say!("{assignment} is saved, and takes effect at the next start."),
+    check(directory, &directory.settings_with(assignments)?)?;
+    let former = directory.assign(assignments)?;
+    let reload =
+        || Connection::open(directory)?.map(|mut it| it.ask(&Query::ReloadKeys)).transpose();
+    let outcome = match reload() {
+        Ok(Some(_)) => "is in effect",
+        Ok(None) => "is saved, and takes effect at the next start",
+        Err(error) => {
+            let stays = || format!("{error:#}; and twinvol.toml still has the change");
+            directory.take_back(former).with_context(stays)?;
+            let _in_case_only_its_answer_was_lost = reload();
+            return Err(error.context("nothing is changed"));
         }
+    };
+    for assignment in assignments {
+        say!("{assignment} {outcome}.");
+    }
+    Ok(())
+}
+
+fn check(directory: &Directory, new: &Settings) -> Result<()> {
+    // This may be the change that corrects the file.
+    let Ok(old) = directory.settings() else { return Ok(()) };
+    if new.nbd_tls != old.nbd_tls {
+        new.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
+    }
+    let record = directory.service_record().ok().flatten().unwrap_or_default();
+    if serde_json::from_str(&record).is_ok_and(|it: Record| it.has_service()) {
+        ensure!(
+            (&new.nbd, &new.nbd_tls) == (&old.nbd, &old.nbd_tls),
+            "the service mounts the volume through {}; run `twinvol service unset` here first",
+            old.nbd
+        );
+        let is_shared =
+            |it: &Settings| it.node_config(Duration::ZERO).own_access() == Access::Shared;
+        ensure!(
+            is_shared(&old) || !is_shared(new),
+            "that would make the volume shared, and the service needs it exclusive; run `twinvol \
+             service unset` here first"
+        );
     }
     Ok(())
 }

@@ -41,7 +41,7 @@ impl Reply {
     }
 }
 
-/// `route` is given each path, without its query.
+/// `route` is given each path, without its query. It ends once the listener has been shut down.
 pub fn start(
     listener: Socket,
     route: impl Fn(&str) -> anyhow::Result<Reply> + Send + Sync + 'static,
@@ -52,9 +52,13 @@ pub fn start(
         let mut callers: Vec<(IpAddr, Weak<Socket>)> = Vec::new();
         loop {
             let has_thread = Arc::strong_count(&route) <= MAX_THREADS;
-            let Some(Ok((socket, from))) = has_thread.then(|| listener.accept()) else {
-                thread::sleep(RETRY);
-                continue;
+            let (socket, from) = match has_thread.then(|| listener.accept()) {
+                Some(Ok(caller)) => caller,
+                Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => return,
+                Some(Err(_)) | None => {
+                    thread::sleep(RETRY);
+                    continue;
+                }
             };
             let (socket, route) = (Arc::new(socket), route.clone());
             let from = from.as_socket().expect("it is a TCP socket").ip().to_canonical();

@@ -134,6 +134,11 @@ impl Clients {
         Ok(())
     }
 
+    /// For those that connect from now on.
+    pub(crate) fn set_certificates(&mut self, certificates: Option<tls::Certificates>) {
+        self.tls = certificates;
+    }
+
     /// What the event reports happened after `quiet`.
     pub(crate) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
         if event.token() == token::NBD_LISTENER {

@@ -17,6 +17,7 @@ use rustls::version::{TLS12, TLS13};
 use rustls::{RootCertStore, ServerConfig};
 use twinvol_admin::report::health::{self, Finding};
 use twinvol_host::directory::settings::NbdTls;
+use twinvol_host::system::apart::Apart;
 use twinvol_host::{text, units};
 use x509_cert::der::Decode;
 
@@ -66,16 +67,19 @@ impl Certificates {
         self.in_use().config.clone()
     }
 
-    /// Never returns, and may wait for a disk.
-    pub(crate) fn follow_files(&self) {
-        loop {
-            std::thread::sleep(INTERVAL);
-            let rejection = self.renew().err().map(|error| format!("{error:#}"));
-            let before = std::mem::replace(&mut self.in_use().rejection, rejection.clone());
-            if let (None, Some(reason)) = (before, rejection) {
-                log!("WARNING: going on with the old certificates: {reason}");
+    /// On a thread of its own, for as long as anybody else has these.
+    pub(crate) fn follow_files(&self, apart: &Apart) {
+        let own = self.clone();
+        let _not_awaited = apart.spawn("certificates", move || {
+            while Arc::strong_count(&own.in_use) > 1 {
+                let rejection = own.renew().err().map(|error| format!("{error:#}"));
+                let before = std::mem::replace(&mut own.in_use().rejection, rejection.clone());
+                if let (None, Some(reason)) = (before, rejection) {
+                    log!("WARNING: going on with the old certificates: {reason}");
+                }
+                std::thread::sleep(INTERVAL);
             }
-        }
+        });
     }
 
     fn renew(&self) -> Result<()> {

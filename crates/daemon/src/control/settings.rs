@@ -2,21 +2,25 @@
 
 use std::io;
 use std::sync::{PoisonError, mpsc};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
-use twinvol_host::directory::changes::{LIVE_KEYS, Values, changed_keys};
+use twinvol_host::directory::changes::{Values, changed_keys};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
 use twinvol_mirror::{Act, Asker};
 
 use crate::handle::{Call, Handle};
+use crate::link::Routes;
+use crate::listening;
+use crate::machine::Machine;
 
 /// All of which a change is audited.
-pub(crate) fn values(settings: &Settings, key: PublicKey) -> Result<Values> {
+fn values(settings: &Settings, key: PublicKey) -> Result<Values> {
     let mut values = settings.values()?;
     values.insert("key".into(), key.to_string());
     Ok(values)
@@ -24,7 +28,7 @@ pub(crate) fn values(settings: &Settings, key: PublicKey) -> Result<Values> {
 
 pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) -> Result<()> {
     // Held throughout, or an older reading could be taken up after a newer one.
-    let mut known = handle.values.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner);
     let directory = handle.directory.clone();
     let read =
         move || anyhow::Ok((directory.settings()?, directory.key()?, directory.invitation()));
@@ -33,18 +37,47 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
     let door = invitation.map(|it| open_door(it, handle.clone(), roster.clone())).transpose()?;
     handle.set_credentials(Credentials::with_door(&key, &settings.trusted_keys, door)?)?;
 
-    let old = std::mem::replace(&mut *known, values(&settings, key.public())?);
+    // The keys are in effect, even if the rest is refused.
+    let outcome = take_up(&in_effect.0, &settings, handle, roster);
+    let settings = match outcome {
+        Ok(()) => settings,
+        Err(_) => {
+            let Settings { trusted_keys, operators, .. } = settings;
+            Settings { trusted_keys, operators, ..in_effect.0.clone() }
+        }
+    };
+    let (old, known) = (values(&in_effect.0, in_effect.1)?, values(&settings, key.public())?);
+    *in_effect = (settings, key.public());
     let changed = changed_keys(&old, &known);
-    if LIVE_KEYS.iter().any(|&key| changed.contains(key)) {
-        handle.opener.reserve.set(settings.reserve.unwrap_or_default());
-        handle.tell(Call::Retune(settings.into()));
-    }
     for key in &changed {
         let (old, new) = (old.get(key).cloned(), known.get(key).cloned());
         let act = Act::Setting { asker: asker.cloned(), key: key.clone(), old, new };
         handle.tell(Call::AuditSetting(act.into()));
     }
-    if changed.is_empty() { Ok(()) } else { handle.call(Call::AwaitLog).wait() }
+    if changed.is_empty() { outcome } else { handle.call(Call::AwaitLog).wait().and(outcome) }
+}
+
+/// All or none.
+fn take_up(old: &Settings, new: &Settings, handle: &Handle, roster: &Roster) -> Result<()> {
+    let but_keys = |it: &Settings| {
+        Settings { trusted_keys: Vec::new(), operators: Vec::new(), ..it.clone() }.values()
+    };
+    if but_keys(old)? == but_keys(new)? {
+        return Ok(());
+    }
+    ensure!(old.identity() == new.identity(), "volume, node and size cannot be changed");
+    let routes =
+        (old.peer != new.peer).then(|| Routes::to(&new.peer, &handle.waker)).transpose()?;
+    listening::follow(old, new, handle, roster)?;
+    routes.into_iter().for_each(|routes| handle.tell(Call::SetRoutes(routes)));
+    if old.machine_budget != new.machine_budget {
+        let scrub_rate = new.node_config(Duration::ZERO).scrub_bytes_per_second;
+        handle.tell(Call::SetMachine(Machine::join(new, scrub_rate).map(Box::new)));
+    }
+    new.disk_engine.unwrap_or_default().choose();
+    handle.opener.reserve.set(new.reserve.unwrap_or_default());
+    handle.tell(Call::Retune(new.clone().into()));
+    Ok(())
 }
 
 /// As a command on this machine would.

@@ -66,6 +66,15 @@ pub(crate) struct Link {
     announcements: Throttle,
 }
 
+/// For a new value of `peer`.
+pub(crate) struct Routes(Vec<routes::Route>);
+
+impl Routes {
+    pub(crate) fn to(peer: &Addresses, waker: &Arc<Waker>) -> io::Result<Routes> {
+        routes::to(peer, waker).map(Routes)
+    }
+}
+
 impl Link {
     pub(crate) fn new(
         peer: &Addresses,
@@ -259,6 +268,14 @@ impl Link {
             }
         }
         self.rendezvous.set_credentials(credentials);
+    }
+
+    /// A link's first connection has settled its paths, so it ends. Returns the event for that.
+    pub(crate) fn set_routes(&mut self, now: Duration, Routes(routes): Routes) -> Option<Event> {
+        let id = self.live.as_ref().map(|live| live.id).inspect(|&id| self.reset(now, id));
+        self.rendezvous.routes = routes;
+        self.rendezvous.start_afresh();
+        id.map(Event::LinkDown)
     }
 
     pub(crate) fn set_periods(&mut self, periods: Periods) {

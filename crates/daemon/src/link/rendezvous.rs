@@ -252,7 +252,7 @@ impl Rendezvous {
         }
     }
 
-    fn start_afresh(&mut self) {
+    pub(super) fn start_afresh(&mut self) {
         self.candidates.drain(..).for_each(|candidate| candidate.stream.reset());
         self.routes.iter_mut().for_each(|route| route.dial_error = None);
         self.diallers().for_each(Dialler::hurry);

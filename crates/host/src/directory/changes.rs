@@ -11,8 +11,8 @@ use toml_edit::{DocumentMut, Item, Value};
 use super::settings::{NbdAddress, Settings};
 use super::{Directory, SETTINGS};
 
-/// A running node takes these up. Any other needs a start.
-pub const LIVE_KEYS: [&str; 11] = [
+/// The others could lock an operator out, open the volume to the network, or weaken a promise.
+const KEYS_FROM_AFAR: [&str; 13] = [
     "link_timeout",
     "patience",
     "peer_patience",
@@ -24,6 +24,8 @@ pub const LIVE_KEYS: [&str; 11] = [
     "scrub_per_second",
     "machine_resync_per_second",
     "busy_poll",
+    "carry_per_day",
+    "disk_engine",
 ];
 
 /// `KEY=VALUE`. An empty value stands for the default.
@@ -37,10 +39,6 @@ pub struct Assignment {
 pub type Values = BTreeMap<String, String>;
 
 impl Assignment {
-    pub fn is_live(&self) -> bool {
-        LIVE_KEYS.contains(&self.key.as_str())
-    }
-
     /// Keeps the comments, even that on the key's own line.
     fn apply(&self, document: &mut DocumentMut) -> Result<()> {
         let Assignment { key, value: text } = self;
@@ -113,12 +111,12 @@ fn assign(text: &str, assignments: &[Assignment]) -> Result<String> {
     Ok(text)
 }
 
-/// The others could lock an operator out, or open the volume to the network.
 pub fn check_for_afar(assignments: &[Assignment]) -> Result<()> {
     const ANY_NODE: &str =
         "volume = 'v'\nnode = 'a'\nsize = '4KiB'\nlisten = 'a:1'\npeer = 'b:1'\nnbd = 'unix:nbd'\n";
-    if let Some(Assignment { key, .. }) = assignments.iter().find(|it| !it.is_live()) {
-        bail!("{key:?} cannot be set from afar; these can: {}", LIVE_KEYS.join(", "));
+    let mut keys = assignments.iter().map(|it| it.key.as_str());
+    if let Some(key) = keys.find(|key| !KEYS_FROM_AFAR.contains(key)) {
+        bail!("{key:?} cannot be set from afar; these can: {}", KEYS_FROM_AFAR.join(", "));
     }
     assign(ANY_NODE, assignments).map(drop)
 }
@@ -135,9 +133,22 @@ pub fn changed_keys(old: &Values, new: &Values) -> BTreeSet<String> {
     old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key)).cloned().collect()
 }
 
+/// The file as it was before a change.
+pub struct Former(String);
+
 impl Directory {
+    /// What the settings would be.
+    pub fn settings_with(&self, assignments: &[Assignment]) -> Result<Settings> {
+        self.parse_settings(&assign(&self.settings_text()?, assignments)?)
+    }
+
     /// All or none.
-    pub fn assign(&self, assignments: &[Assignment]) -> Result<()> {
-        self.replace(SETTINGS, &assign(&self.settings_text()?, assignments)?, 0o644)
+    pub fn assign(&self, assignments: &[Assignment]) -> Result<Former> {
+        let text = self.settings_text()?;
+        self.replace(SETTINGS, &assign(&text, assignments)?, 0o644).map(|()| Former(text))
+    }
+
+    pub fn take_back(&self, Former(text): Former) -> Result<()> {
+        self.replace(SETTINGS, &text, 0o644)
     }
 }

@@ -237,7 +237,11 @@ impl Directory {
 
     /// Relative paths in the file are relative to this directory.
     pub fn settings(&self) -> Result<Settings> {
-        let mut settings = Settings::from_toml(&self.settings_text()?)
+        self.parse_settings(&self.settings_text()?)
+    }
+
+    fn parse_settings(&self, text: &str) -> Result<Settings> {
+        let mut settings = Settings::from_toml(text)
             .with_context(|| format!("correct {}", self.path.join(SETTINGS).display()))?;
         let base = std::path::absolute(&self.path)?;
         if let NbdAddress::Unix(path) = &mut settings.nbd {

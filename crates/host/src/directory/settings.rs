@@ -176,7 +176,7 @@ pub const OPTIONAL_KEYS: &str = r#"
 "#;
 
 /// PEM files.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NbdTls {
     pub certificate: PathBuf,
@@ -381,7 +381,7 @@ impl fmt::Display for Reserve {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum NbdAddress {
     Tcp(HostPort),

@@ -4,6 +4,7 @@
 //! many at once, for the event loop.
 
 mod buffer;
+mod choice;
 mod extents;
 mod files;
 mod identity;
@@ -17,9 +18,9 @@ use std::io;
 use std::sync::Arc;
 
 use mio::Waker;
-use serde::{Deserialize, Serialize};
 use twinvol_store::disk::File;
 
+pub use self::choice::DiskEngine;
 pub use self::extents::{shared_ranges, shared_within};
 pub use self::files::changed_at;
 pub(crate) use self::files::lacks;
@@ -29,27 +30,11 @@ pub(crate) use self::ring::Ring;
 use self::workers::Batching;
 pub use self::workers::Engine;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskEngine {
-    #[default]
-    IoUring,
-    Threads,
-}
-
 /// Its threads share the caller's table of descriptors, and only they use the files. So the engine
 /// itself may go to a thread with another table.
-pub fn engine(choice: DiskEngine, files: Files, waker: Arc<Waker>) -> io::Result<Engine> {
-    let batching = if choice == DiskEngine::Threads {
-        Batching::None
-    } else if is_in_memory(files.get(File::Blocks)) {
-        Batching::InTurn
-    } else if let Err(error) = Ring::open() {
-        log!("io_uring is not available ({error}); using only threads for the disk");
-        Batching::None
-    } else {
-        Batching::Ring
-    };
+pub fn engine(files: Files, waker: Arc<Waker>) -> io::Result<Engine> {
+    let batching =
+        if is_in_memory(files.get(File::Blocks)) { Batching::InTurn } else { Batching::Ring };
     Engine::start(files, waker, batching)
 }
 
@@ -133,10 +118,11 @@ mod tests {
         let (directory, poll) = (tempfile::tempdir().unwrap(), Poll::new().unwrap());
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let name = |task: &std::path::Path| std::fs::read(task.join("comm")).unwrap_or_default();
+        DiskEngine::Threads.choose();
         let mut engines = Vec::new();
         for _ in 0..20 {
             let files = Files::create(directory.path()).unwrap();
-            engines.push(engine(DiskEngine::Threads, files, waker.clone()).unwrap());
+            engines.push(engine(files, waker.clone()).unwrap());
             let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
             let named = tasks.filter(|task| name(&task.path()) == b"disk\n").count();
             assert!(named >= engines.len(), "{named} threads have the name");

@@ -38,6 +38,13 @@ impl Ring {
         has_timeouts.then_some(Ring(ring)).ok_or(io::ErrorKind::Unsupported.into())
     }
 
+    /// Opens or closes the calling thread's.
+    pub(crate) fn keep_if(is_wanted: bool, ring: &mut Option<Ring>) {
+        if is_wanted != ring.is_some() {
+            *ring = is_wanted.then(Ring::open).and_then(Result::ok);
+        }
+    }
+
     /// Any one job, or at most [`DEPTH`] reads, or as many writes. Returns the last outcomes, and reports
     /// the `early` ones. Each read may have its own client, whereas writes wait for one sync.
     pub(super) fn run(

@@ -15,6 +15,7 @@ use twinvol_store::disk::{Op, OpId, Outcome};
 
 use super::Files;
 use super::buffer::Pool;
+use super::choice::DiskEngine;
 use super::job::{Job, Kind};
 use super::ring::{self, Ring};
 use super::syncs::Syncs;
@@ -202,6 +203,14 @@ fn touch_stack() {
 }
 
 impl Tools {
+    fn batching(&self) -> Batching {
+        match self.batching {
+            Batching::Ring if DiskEngine::has_rings() => Batching::Ring,
+            Batching::InTurn if !DiskEngine::uses_only_threads() => Batching::InTurn,
+            _ => Batching::None,
+        }
+    }
+
     /// Only a thread with the files' table of descriptors may call this.
     fn add_thread(self: Arc<Self>, first: impl FnOnce() + Send + 'static) -> io::Result<()> {
         let shared = self.shared.clone();
@@ -216,10 +225,10 @@ impl Tools {
     fn work(self: Arc<Self>) {
         // All that it needs from the kernel, its stack included, it takes now.
         touch_stack();
-        let open = || (self.batching == Batching::Ring).then(Ring::open)?.ok();
-        let mut ring = open();
+        let mut ring = None;
+        Ring::keep_if(self.batching() == Batching::Ring, &mut ring);
         while let Some((line, batch)) = self.next_batch() {
-            ring = ring.or_else(open);
+            Ring::keep_if(self.batching() == Batching::Ring, &mut ring);
             let last = match &mut ring {
                 Some(ring) => ring.run(&self.files, batch, |early| self.report(early, None)),
                 None => batch.into_iter().map(|(id, job)| (id, self.files.finish(job))).collect(),
@@ -257,7 +266,7 @@ impl Tools {
                     may_hire = self.clone().add_thread(|| ()).is_ok();
                 }
                 Some(line) => {
-                    let batch = queue.lines[line].take_batch(self.batching);
+                    let batch = queue.lines[line].take_batch(self.batching());
                     self.shared.wake_one_if_needed(queue);
                     return Some((line, batch));
                 }

@@ -148,15 +148,12 @@ impl Connection {
 impl Hold {
     pub(crate) fn new(versions: &Versions, mut saved: Saved) -> Hold {
         let config = versions.config();
-        // A volume that merges by itself has a partition for each side.
-        let merges = config.access == Access::Auto && config.auto_merge;
-        let setting = if merges { Access::Shared } else { config.access };
         if std::mem::replace(&mut saved.boot, config.boot.clone()) != config.boot {
             saved.clients.retain(|known| !known.client.is_local);
         }
         let mut hold = Hold {
             saved,
-            setting,
+            setting: config.own_access(),
             connections: BTreeMap::new(),
             is_granted_to_peer: false,
             was_linked: true,
@@ -267,6 +264,15 @@ impl Hold {
                 self.setting
             ),
             None => reason,
+        }
+    }
+
+    /// A change must come between two meetings.
+    pub(crate) fn retune(&mut self, versions: &mut Versions) {
+        let setting = versions.config().own_access();
+        if std::mem::replace(&mut self.setting, setting) != setting {
+            self.follow_access();
+            self.save(versions);
         }
     }
 

@@ -1,12 +1,21 @@
 //! What a driver may change while the node runs.
 
+use std::time::Duration;
+
 use super::state::Node;
-use crate::api::{Act, Config, ScrubProgress};
+use crate::api::{Act, Config, LinkLoss, ScrubProgress};
 
 impl Node {
-    /// Takes the timeouts and the scrub's rate from `config`. A lease that is out keeps its length.
-    pub fn retune(&mut self, config: &Config) {
+    /// Takes all that an operator can set from `config`. A lease that is out keeps its length.
+    pub fn retune(&mut self, now: Duration, config: &Config) {
+        self.set_clock(now);
+        let old = self.parts.versions.config();
+        // The nodes agree on these when they meet.
+        if (old.access, old.auto_merge) != (config.access, config.auto_merge) {
+            self.lose_link(LinkLoss::MeetAgain);
+        }
         self.parts.versions.retune(config);
+        self.parts.hold.retune(&mut self.parts.versions);
         self.timers.next_heartbeat = self.parts.out.now;
         self.scrub.hurry();
         self.parts.out.goes_on = true;

@@ -49,8 +49,8 @@ impl Lobby {
         Ok(Lobby { listener, roster, guests: Vec::new(), opened, complaints })
     }
 
-    /// Hands over each guest that has proved an operator's key.
-    pub fn run(mut self, mut admit: impl FnMut(Guest, PublicKey)) -> ! {
+    /// Hands over each guest that has proved an operator's key, until the listener has been shut down.
+    pub fn run(mut self, mut admit: impl FnMut(Guest, PublicKey)) {
         loop {
             let (ready, has_arrivals) = self.wait();
             let now = Instant::now();
@@ -62,6 +62,9 @@ impl Lobby {
                 }
             }
             if has_arrivals {
+                if self.listener.is_listener().is_ok_and(|listens| !listens) {
+                    return;
+                }
                 self.let_in(now);
             }
             // A flood of handshakes gets half a core at most.

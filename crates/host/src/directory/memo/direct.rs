@@ -8,7 +8,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use twinvol_memo_file::{PAGE_BYTES, Pages};
 
-use crate::disk::Ring;
+use crate::disk::{DiskEngine, Ring};
 use crate::system::vigil;
 
 /// Writes whole pages, so that none has to be read first.
@@ -16,10 +16,16 @@ use crate::system::vigil;
 pub(super) struct PageWriter {
     memory: Vec<u8>,
     is_refused: bool,
-    pub(super) ring: Option<Ring>,
+    suits_ring: bool,
+    ring: Option<Ring>,
 }
 
 impl PageWriter {
+    pub(super) fn use_ring(&mut self, suits: bool) {
+        self.suits_ring = suits;
+        Ring::keep_if(suits && DiskEngine::has_rings(), &mut self.ring);
+    }
+
     /// A page at a time, or the cache keeps them in one piece, which each sync then writes whole.
     pub(super) fn write_to_cache(&mut self, file: &File, pages: &Pages) -> io::Result<()> {
         pages
@@ -33,6 +39,7 @@ impl PageWriter {
         let Some(&(at, _)) = pages.first().filter(|_| is_one_run && !self.is_refused) else {
             return Ok(false);
         };
+        self.use_ring(self.suits_ring);
         let bytes =
             aligned(&mut self.memory, &Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
         let written = fcntl_setfl(file, OFlags::DIRECT).and_then(|()| match &mut self.ring {

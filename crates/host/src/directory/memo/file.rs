@@ -17,7 +17,7 @@ use super::lease::Lease;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
 use crate::directory::sync_directory;
-use crate::disk::{DiskEngine, Ring, birth, changed_at, is_in_memory};
+use crate::disk::{birth, changed_at, is_in_memory};
 use crate::units::unix_time;
 
 /// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
@@ -104,11 +104,9 @@ impl MemoFile {
         Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
     }
 
-    /// The same choice as for the store's files.
-    pub fn use_engine(&mut self, choice: DiskEngine) {
-        let suits =
-            choice == DiskEngine::IoUring && !self.file.as_deref().is_some_and(is_in_memory);
-        self.writer.ring = suits.then(Ring::open).and_then(Result::ok);
+    /// Whenever the [`DiskEngine`](crate::disk::DiskEngine) has one.
+    pub fn use_ring(&mut self) {
+        self.writer.use_ring(!self.file.as_deref().is_some_and(is_in_memory));
     }
 
     /// Saves the late memo that the last daemon left.
