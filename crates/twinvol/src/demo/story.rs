@@ -1,6 +1,6 @@
 //! What happens in the demo.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use twinvol_host::units::{self, block_bytes};
@@ -17,9 +17,12 @@ const CAMERA_STRIDE_BLOCKS: u64 = 65_521;
 const WRITES_IN_FLIGHT: u64 = 64;
 /// Unlimited, the resync would be over before the bar was drawn.
 const RESYNC_LIMIT: &str = "16MiB";
+/// A node that has only just become the only writer still waits as long as two writers do.
+const LINK_SETTLES: Duration = Duration::from_secs(1);
 
-const FIRST_SALES: [&str; 2] = ["08:02 Alder Halt, single, 4.20", "08:03 Brook End, return, 7.80"];
-const LONE_SALE: &str = "09:15 Cinder Hill, single, 3.10";
+const FIRST_SALE: &str = "08:02 Alder Halt, single, 4.20";
+const LONE_SALE: &str = "09:15 Brook End, return, 7.80";
+const MIDDAY_SALE: &str = "11:40 Cinder Hill, single, 3.10";
 const NORTHS_SALE: &str = "14:31 Dunmoor, return, 12.40";
 const SOUTHS_SALE: &str = "14:32 Elm Cross, season, 96.00";
 /// Both offices take the next free line, and neither can know of the other.
@@ -61,26 +64,20 @@ impl Story<'_> {
         screen.chapter("1. Two servers in two rooms, and one 4 TiB volume")?;
         depot.wait_for("connected")?;
         screen.check(north.client()?.size_bytes() == 4 << 40, "north and south are connected")?;
-        for (line, sale, seller, reader) in
-            [(1, FIRST_SALES[0], north, south), (2, FIRST_SALES[1], south, north)]
-        {
-            self.sell(seller, line, sale)?;
-            let seen = ledger(&mut reader.client()?, line)? == sale;
-            screen.check(seen, &format!("{} has it too", reader.name))?;
-        }
-        Ok(())
+        self.sell_on_both_disks(north, 1, FIRST_SALE, south)
     }
 
     fn cut(&self) -> Result<()> {
         let Story { depot, screen, north, south } = self;
-        screen.chapter("2. A digger cuts the fibre")?;
+        screen.chapter("2. A digger cuts the fibre, and the till hardly notices")?;
+        std::thread::sleep(LINK_SETTLES);
         depot.fibre.set_cut(true);
         let start = Instant::now();
-        write_ledger(north, 3, LONE_SALE)?;
-        let delay = start.elapsed().as_secs_f64();
+        write_ledger(north, 2, LONE_SALE)?;
+        let delay = start.elapsed().as_millis();
         screen.say(&format!("north sells: {LONE_SALE}"))?;
         let noticed = north.status()?["state"] == "separated";
-        screen.check(noticed, &format!("after {delay:.1} s of silence, north went on alone"))?;
+        screen.check(noticed, &format!("the sale waited {delay} ms, and north went on alone"))?;
 
         write_camera_index(north)?;
         screen.say("north's cameras write their index, all over the volume")?;
@@ -89,7 +86,7 @@ impl Story<'_> {
             changed == CAMERA_BLOCKS + 1,
             &format!("it marked {} as changed", units::blocks(changed)),
         )?;
-        screen.check(ledger(&mut south.client()?, 3)?.is_empty(), "south has heard none of it")
+        screen.check(ledger(&mut south.client()?, 2)?.is_empty(), "south has heard none of it")
     }
 
     fn resync(&self) -> Result<()> {
@@ -125,7 +122,8 @@ impl Story<'_> {
             only_changes,
             &format!("only the changes crossed the link: {} of 4 TiB", units::size(sent)),
         )?;
-        screen.check(ledger(&mut south.client()?, 3)? == LONE_SALE, "south has the sale")?;
+        screen.check(ledger(&mut south.client()?, 2)? == LONE_SALE, "south has the sale")?;
+        self.sell_on_both_disks(south, 3, MIDDAY_SALE, north)?;
         self.operator(north, "verify", &[])
     }
 
@@ -163,8 +161,7 @@ impl Story<'_> {
             let uri = copies[0]["uri"].as_str().context("no divergence copy is listed")?;
             let mut copy = Client::connect(&uri.parse()?, PATIENCE)?;
             let line = ledger(&mut copy, CONTESTED_LINE)?;
-            let whole =
-                ledger(&mut copy, 1)? == FIRST_SALES[0] && ledger(&mut copy, 3)? == LONE_SALE;
+            let whole = ledger(&mut copy, 1)? == FIRST_SALE && ledger(&mut copy, 2)? == LONE_SALE;
             screen.check(
                 whole && line == SOUTHS_SALE,
                 &format!("the copy on {} reads: {line}", server.name),
@@ -231,6 +228,18 @@ impl Story<'_> {
     fn sell(&self, server: &Server, line: u64, sale: &str) -> Result<()> {
         write_ledger(server, line, sale)?;
         self.screen.say(&format!("{} sells: {sale}", server.name))
+    }
+
+    fn sell_on_both_disks(
+        &self,
+        seller: &Server,
+        line: u64,
+        sale: &str,
+        other: &Server,
+    ) -> Result<()> {
+        self.sell(seller, line, sale)?;
+        let is_seen = ledger(&mut other.client()?, line)? == sale;
+        self.screen.check(is_seen, &format!("{} has it too", other.name))
     }
 
     fn operator(&self, server: &Server, subcommand: &str, arguments: &[&str]) -> Result<()> {
