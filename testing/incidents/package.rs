@@ -22,6 +22,12 @@ fn the_package_installs_and_upgrades_and_neither_removal_nor_purge_deletes_a_vol
     let package = run(build.env("DPKG_DEB_COMPRESSOR_TYPE", "none")).ok();
     let mut check = tied_command(packaging.join("check-deb"));
     assert_mentions(&run(check.arg(package.trim()).env("PATH", &path)).ok(), "all is well");
+
+    let unpacked = scratch.path().join("unpacked");
+    tool("dpkg", &["--extract", package.trim(), text(&unpacked)]);
+    let manual = unpacked.join("usr/share/doc/twinvol");
+    assert!(manual.join("CHANGELOG.md").exists());
+    tool(text(&packaging.join("../scripts/check-documents")), &[text(&manual)]);
 }
 
 #[test]
