@@ -70,7 +70,7 @@ fn add(directory: &Directory, operator: Operator) -> Result<()> {
         directory.set_operators(&settings.operators)?;
     }
     if settings.admin.is_none() {
-        eprintln!("The admin API is off: set admin = \"HOST:PORT\" in twinvol.toml, and restart.");
+        eprintln!("The admin API is off: turn it on with `twinvol set DIR admin=HOST:PORT`.");
     }
     reload(directory)
 }

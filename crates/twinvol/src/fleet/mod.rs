@@ -87,7 +87,7 @@ fn keygen(path: &Path) -> Result<()> {
 fn line(directory: &Directory, pair: Option<String>, address: Option<HostPort>) -> Result<()> {
     let settings = directory.settings()?;
     let admin = settings.admin.context(
-        "this node's admin API is off; set admin = \"HOST:PORT\" in twinvol.toml, and restart it",
+        "this node's admin API is off; turn it on with `twinvol set DIR admin=HOST:PORT`",
     )?;
     let address = match (address, admin.literal()) {
         (None, Some(any)) if any.ip().is_unspecified() => {
