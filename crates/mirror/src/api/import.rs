@@ -1,10 +1,16 @@
 //! An import fills a *draft*, which is a branch of the volume, and then switches to it in one commit.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use twinvol_store::BlockSet;
 
 use super::ids::CopyId;
+
+/// Random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct DraftId(#[n(0)] pub(crate) u64);
 
 #[derive(Clone, Debug)]
 pub enum DraftStep {

@@ -1,12 +1,13 @@
 //! When an import is allowed, and its steps, which wait for room and for the comparison.
 
 use bytes::Bytes;
-use twinvol_store::{BLOCK_BYTES, Room, VersionId, offset_of};
+use twinvol_store::{BLOCK_BYTES, Mark, Room, VersionId};
 
 use super::state::{Node, Phase};
 use crate::api::{Answer, Asker, CommandId, DraftStep, Export, Image, Refusal};
 use crate::hold::{TELLING_BLOCKS, recognise};
 use crate::instants::Owner;
+use crate::parts::Parts;
 use crate::reads::Source;
 use crate::session::Session;
 use crate::versions::MAX_COPIES;
@@ -39,6 +40,9 @@ impl Node {
 
     /// In each turn.
     pub(super) fn go_on_importing(&mut self) {
+        let (session, Parts { versions, out, .. }) = (self.phase.session(), &mut self.parts);
+        let is_level = || session.is_some_and(Session::volumes_are_level);
+        self.memory.advancing.poll(versions, out, is_level);
         if self.memory.import_steps.is_empty() {
             return;
         }
@@ -68,6 +72,7 @@ impl Node {
             let may_import = self.may_import()?;
             if may_import {
                 let scratch = self.parts.versions.freeze();
+                self.memory.advancing.begin(&mut self.parts.versions, scratch.version());
                 self.instants.keep(&self.parts.versions, Owner::Command(id), scratch, None);
             }
             return Ok(may_import);
@@ -93,6 +98,11 @@ impl Node {
                 return Err(Refusal::NoRoomForImage);
             }
         }
+        // The resync's cap and the machine's budget hold for these blocks too.
+        let sends = self.phase.session().is_some_and(Session::volumes_are_level)
+            && !self.parts.out.share.resync_waits
+            && self.parts.pacing.last_order().bytes_per_second.is_none();
+        self.memory.advancing.follow(&mut self.parts.out, draft, step, sends);
         self.parts.out.answer(id, Ok(Answer::Done));
         Ok(true)
     }
@@ -103,7 +113,7 @@ impl Node {
                 recognise(block, data.as_chunks().0.get(block.checked_sub(*first)? as usize)?)
             });
             self.memory.draft_layouts.extend(layout.map(|layout| (number, layout)));
-            self.parts.versions.write_draft(draft, offset_of(*first), data.clone());
+            self.parts.versions.write_draft(draft, *first, data.clone(), Mark::Common);
         }
     }
 
@@ -128,6 +138,9 @@ impl Node {
         }
         let versions = &mut self.parts.versions;
         let imported = versions.import(draft, changed_blocks, image.clone(), asker.clone());
+        if changed_blocks > 0 {
+            self.memory.advancing.finish(versions, draft);
+        }
         self.parts.hold.found_in_store(versions, self.memory.draft_layouts.remove(&number));
         versions.await_memo();
         self.answer_when_durable(id, Answer::Imported(imported));

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Room, Set, SetOp, VersionId};
+use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Room, Set, SetOp, VersionId, offset_of};
 
 use super::notes::{self, IMPORT};
 use super::state::Versions;
@@ -19,11 +19,11 @@ impl Versions {
     }
 
     /// Whole blocks, for which the caller has found room.
-    pub(crate) fn write_draft(&mut self, draft: VersionId, offset: u64, data: Bytes) {
-        let change = Span { offset, body: Body::Data(data) }.keeping(&[]);
+    pub(crate) fn write_draft(&mut self, draft: VersionId, first: u32, data: Bytes, mark: Mark) {
+        let change = Span { offset: offset_of(first), body: Body::Data(data) }.keeping(&[]);
         let holds_room = self.space.frozen.get_mut(&draft).expect("it is never the volume");
         holds_room.iter_mut().for_each(|it| it.insert_range(change.blocks()));
-        self.apply(&change, draft, Mark::Common);
+        self.apply(&change, draft, mark);
     }
 
     pub(crate) fn zero_draft(&mut self, draft: VersionId, blocks: BlockSet) {

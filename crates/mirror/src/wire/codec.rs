@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::advance::AdvanceMessage;
 use super::basics::require;
 use super::client::ClientMessage;
 use super::feed::Ordered;
@@ -23,6 +24,7 @@ impl Message {
             Message::Resync(ResyncMessage::Batch(batch)) => {
                 batch.data.iter_mut().for_each(|(_, data)| visit(data))
             }
+            Message::Advance(AdvanceMessage::Blocks { data, .. }) => visit(data),
             _ => {}
         }
     }

@@ -14,7 +14,7 @@ use super::decision::DecisionMessage;
 use super::forms::tagged;
 use super::snapshots::Taken;
 use super::twins::{Doubt, Generation, Trail};
-use crate::api::CopyId;
+use crate::api::{CopyId, DraftId};
 use crate::change::Change;
 use crate::durability::FeedPlace;
 
@@ -96,6 +96,9 @@ pub(crate) struct Start {
     /// After [`Ordered::KeepMarks`]: how many changed blocks there must be in all.
     #[n(10)]
     pub(crate) changed_blocks: Option<u64>,
+    /// The version `tip` is this import's draft, block for block.
+    #[n(20)]
+    pub(crate) draft: Option<DraftId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]

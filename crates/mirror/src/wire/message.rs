@@ -105,6 +105,7 @@ families! {
     #[serde(with = "tagged")] Snapshots(super::snapshots::SnapshotMessage): several,
     #[serde(with = "tagged")] Settled(Box<super::settlements::Settled>): one,
     #[serde(with = "tagged")] Growth(super::growth::GrowthMessage): several,
+    Advance(super::advance::AdvanceMessage): several,
 }
 
 impl Program {

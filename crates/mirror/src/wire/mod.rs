@@ -5,6 +5,7 @@
 //! change needs a new protocol. All others are *tagged*, by `minicbor`, and can gain fields. Any family
 //! can gain messages. `greeting` has what the nodes agree by, and docs/architecture.md the steps.
 
+mod advance;
 mod backups;
 mod basics;
 mod client;
@@ -28,6 +29,7 @@ mod standing;
 pub(crate) mod twins;
 mod verify;
 
+pub(crate) use self::advance::*;
 pub(crate) use self::backups::*;
 pub(crate) use self::basics::*;
 pub(crate) use self::client::*;

@@ -22,6 +22,7 @@ mod guests;
 mod history;
 mod holds;
 mod impatience;
+mod import_schedules;
 mod imports;
 mod in_flight;
 mod last_disk;
