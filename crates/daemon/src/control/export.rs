@@ -15,9 +15,9 @@ use crate::{Handle, Pending};
 
 /// How much of the map is asked for at a time.
 const SURVEY_BYTES: u64 = 1 << 30;
-const READ_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 1 << 20;
 /// Enough to keep a disk busy, and few enough to leave clients their share of it.
-const READS_IN_FLIGHT: usize = 16;
+const READS_IN_FLIGHT: usize = 8;
 
 pub(super) fn send(
     handle: &Handle,
@@ -43,7 +43,7 @@ pub(super) fn send(
             other => unreachable!("{other:?} is no frozen image"),
         },
     };
-    let output = BufWriter::with_capacity(READ_BYTES / 4, socket);
+    let output = BufWriter::with_capacity(READ_BYTES / 16, socket);
     let transfer =
         Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() };
     let mut sent = transfer.run(flaw);
@@ -153,8 +153,15 @@ impl Transfer<'_> {
                     write_line(&mut self.output, &Response::Data(range))?;
                     let mut slices = Vec::from_iter(parts.iter().map(|it| IoSlice::new(it)));
                     let mut left = &mut slices[..];
+                    // The buffer would copy every part.
+                    let output: &mut dyn Write = if range.length > self.output.capacity() as u64 {
+                        self.output.flush()?;
+                        self.output.get_mut()
+                    } else {
+                        &mut self.output
+                    };
                     while !left.is_empty() {
-                        let sent = self.output.write_vectored(left)?;
+                        let sent = output.write_vectored(left)?;
                         IoSlice::advance_slices(&mut left, sent);
                     }
                 }
