@@ -46,9 +46,9 @@ In 18 rounds a disk with lone writes was destroyed, and each loss was reported. 
 | `export --since` to a pipe called a backing file that it could not see raw, though that was an increment. `qemu-img` then restored a wrong image in silence | Refused; seen at b72cc332 |
 | With weekdays for names, `--overwrite` on the ninth day replaced a file in its own chain, and the week's backups could not be restored | Refused; seen at b72cc332 |
 | `diff --files` missed a write to inline data, or a punched hole, in a file that the other side had removed or replaced | Fixed; seen at b72cc332 |
-| `diff --files` omits a removal if the other side removed or replaced that file too. If the other side renamed it, the removal has the new name | Open at 17726202 and b72cc332 |
-| After a new data disk, that node's audit log repeats each `settle` and each living snapshot, with the new time | Open; the `settle` was seen at 6f59c95c |
-| `empty` was refused on a full node whose peer held only 6 MiB, and the pair stayed apart. The node had a write in flight when it filled, which the peer may have lacked. The refusal does not say which condition failed | Not explained. In 44 more tries it was refused once, when the peer's data nearly filled the disk |
+| `diff --files` omits a removal if the other side removed or replaced that file too. If the other side renamed it, the removal has the new name | Fixed: [N460](bugs/N460-diff-omits-a-removal.md) |
+| After a new data disk, that node's audit log repeats each `settle` and each living snapshot, with the new time | Fixed: [N461](bugs/N461-a-new-disk-logs-decisions-again.md) |
+| `empty` was refused on a full node whose peer held only 6 MiB, and the pair stayed apart. The node had a write in flight when it filled, which the peer may have lacked. The refusal does not say which condition failed | The check had asked the other node, whose log has the request. That had room and the only instance of many writes, so it was right to refuse, and now says why. In 44 more tries it was refused once, when the peer's data nearly filled the disk |
 | A node kept 106 MiB, where its peer kept 45, 75 s after all was released and trimmed | Not seen in six more tries |
 
 Not checked: time limits, memory, more than 400 MiB of data, the service, the fleet, `resize2fs` under a mount, and stores on XFS or btrfs.

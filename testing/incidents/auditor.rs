@@ -238,6 +238,7 @@ fn a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown() {
     diverge(&pair);
     let id = resolve_for_a(&pair);
     assert_eq!(warning(&pair.a), None);
+    assert_mentions(&pair.a.run("health", &[]).stdout, &format!("{id} pins"));
 
     let room = pair.a.status()["space"]["room_bytes"].as_u64().unwrap();
     tool("fallocate", &["-l", &(room - 60 * MIB).to_string(), text(&disk.join("other"))]);
@@ -246,7 +247,9 @@ fn a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown() {
     assert_mentions(&warning(&pair.a).unwrap(), "at the rate so far");
     let pinned = pair.a.status()["copy_pinned_bytes"][&id].as_u64().unwrap();
     assert!((8 * MIB..9 * MIB).contains(&pinned), "{pinned}");
-    assert_mentions(&pair.a.run("copies", &[]).ok(), "pins 8");
+    let listed = pair.a.run("copies", &[]);
+    assert_mentions(&listed.stderr, "at the rate so far; recover its sales");
+    assert_mentions(&listed.ok(), "pins 8");
     assert_eq!(pair.a.state(), "connected");
     pair.a.run("release", &[&id, "--yes"]).ok();
     assert_eq!(warning(&pair.a), None);

@@ -240,7 +240,8 @@ fn a_target_with_no_room_for_a_replica_keeps_its_volume_until_an_operator_emptie
     record.assert_on(&pair.b);
 
     let load = Load::start(&pair.a, &record, 0..1000);
-    pair.a.run("empty", &["--yes"]).refused();
+    wait_for_problem(&pair.a, "the other node's disk is full");
+    assert_mentions(&pair.a.run("empty", &["--yes"]).refused(), "run `twinvol empty` there");
     assert_mentions(&pair.b.run("empty", &[]).refused(), "--yes");
     pair.b.run("empty", &["--yes"]).ok();
     pair.wait_for("connected");

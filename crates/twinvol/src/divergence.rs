@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::CopyReport;
+use twinvol_admin::report::health::COPY_OUTGROWS_DISK;
 use twinvol_host::directory::Directory;
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{LosersClients, Offline, Preview, Refusal, Resolution};
@@ -99,7 +100,13 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
 
 pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     let (copies, pinned) = match Connection::open(directory)? {
-        Some(daemon) => daemon.report().map(|it| (it.copies, it.copy_pinned_bytes))?,
+        Some(daemon) => {
+            let report = daemon.report()?;
+            for finding in report.findings.iter().filter(|it| it.id == COPY_OUTGROWS_DISK.id) {
+                eprintln!("WARNING: {}.", finding.message);
+            }
+            (report.copies, report.copy_pinned_bytes)
+        }
         None => {
             let settings = directory.settings()?;
             let lock = directory.lock()?;

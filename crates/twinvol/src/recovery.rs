@@ -175,7 +175,14 @@ fn describe(acceptance: &Acceptance, status: &Status) -> Vec<String> {
 }
 
 pub(super) fn empty(directory: &Directory, consent: &Consent) -> Result<()> {
-    let Status { node, linked, .. } = Connection::require(directory)?.report()?.status;
+    let report = Connection::require(directory)?.report()?;
+    let says = |id| report.findings.iter().any(|it| it.id == id);
+    ensure!(
+        says("DISK_FULL") || !says("PEER_DISK_FULL"),
+        "this disk has room, and may be the only one with the latest writes; it is the other node's that \
+         is full, so run `twinvol empty` there"
+    );
+    let Status { node, linked, .. } = report.status;
     ensure!(linked, Refusal::CannotEmpty);
     let consequences = format!(
         "The volume on {node} will be thrown away, and filled again from the other node.\n  This is \

@@ -15,7 +15,9 @@ pub(super) fn warning(report: &Report) -> Option<String> {
     let pinned = report.held_copies().map(|it| report.pinned_bytes(it)).max()?;
     let copy = report.held_copies().min_by_key(|it| report.pinned_bytes(it))?;
     let volume = status.used_bytes.saturating_sub(pinned).min(status.size_bytes);
-    let to_come = volume.saturating_sub(report.pinned_bytes(copy));
+    // What it has given up here, it will not pin.
+    let to_come =
+        volume.saturating_sub(report.pinned_bytes(copy) + block_bytes(copy.unreadable_blocks));
     if to_come <= room - room / 10 {
         return None;
     }

@@ -228,9 +228,11 @@ fn replica_held(report: &Report) -> Option<Finding> {
 
 fn copies_held(report: &Report) -> Option<Finding> {
     let (copies, held) = (Vec::from_iter(report.held_copies()), report.blocks_in_copies());
+    let pins =
+        |it: &&super::CopyReport| format!("{} pins {}", it.id, size(report.pinned_bytes(it)));
     (!copies.is_empty()).then(|| {
         COPIES_HELD.finding(format!(
-            "{} keep{} {} that the volume lacks; see `twinvol copies`, recover what is needed, \
+            "{} keep{} {} that the volume lacks ({}); see `twinvol copies`, recover what is needed, \
              then `twinvol settle` and `twinvol release`",
             if copies.len() == 1 {
                 "a divergence copy".into()
@@ -238,7 +240,8 @@ fn copies_held(report: &Report) -> Option<Finding> {
                 format!("{} divergence copies", copies.len())
             },
             if copies.len() == 1 { "s" } else { "" },
-            blocks(held)
+            blocks(held),
+            Vec::from_iter(copies.iter().map(pins)).join(", ")
         ))
     })
 }
