@@ -58,6 +58,7 @@ pub(crate) struct Pace {
     pub(crate) limit: u64,
     /// What of that is left for data.
     pub(crate) headroom: u64,
+    most_kept: u64,
     pub(crate) lap: u64,
     /// From 0 while the log has room, to 1 when it is full.
     pressure: f64,
@@ -81,7 +82,10 @@ impl Pace {
     ) {
         let is_first = self.last.is_none();
         let (then_end, then) = self.last.replace((end, now)).unwrap_or((end, now));
-        self.lag += (end - then_end) as f64;
+        let base = (contents.used_slots() / DATA_PER_LOG_BLOCK).max(paging.min_log_blocks);
+        let used = log.reserved.saturating_sub(log.unused);
+        // To a start, a long log is a burst that has just ended. Otherwise it would count as full.
+        self.lag += if is_first { used.saturating_sub(base) } else { end - then_end } as f64;
         let passed = now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
         let followed = self.lag * passed;
         self.lag -= followed;
@@ -92,12 +96,13 @@ impl Pace {
             && self.lag as u64 > paging.min_log_blocks;
 
         let (lag, reserve) = (self.lag as u64, paging.record_reserve_blocks);
-        let base = (contents.used_slots() / DATA_PER_LOG_BLOCK).max(paging.min_log_blocks);
         let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
         self.limit = (base + 3 * lag).min(possible);
         let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
         self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 2).min(capacity / 8 * 7).max(1);
-        self.headroom = capacity.saturating_sub(log.reserved.saturating_sub(log.unused));
+        self.headroom = capacity.saturating_sub(used);
+        let for_backlog = if used + reserve > base { 2 * used + reserve } else { 0 };
+        self.most_kept = (self.limit + 3 * lag).max(for_backlog);
         let wanted = (capacity - self.lap).min(capacity / 2) as f64 / 2.0;
         self.pressure = (1.0 - self.headroom as f64 / wanted.max(1.0)).max(0.0);
 
@@ -144,9 +149,10 @@ impl Pace {
         self.lag as u64
     }
 
-    /// The log is left this long, so that it need not grow again for each burst.
+    /// The log is left this long, so that it need not grow again for each burst. Nor does it give up the
+    /// writes' room while a slow sweep is still busy with the last.
     pub(crate) fn most_kept(&self) -> u64 {
-        self.limit + 3 * self.lag as u64
+        self.most_kept
     }
 
     pub(crate) fn peak_puts(&self) -> u64 {

@@ -173,6 +173,55 @@ fn a_burst_goes_into_the_log_alone_and_is_swept_afterwards() {
     assert!(rig.disk.image(File::Log).allocated.len() < 2 * rig.tuning.paging.min_log_blocks);
 }
 
+/// Its log holds 16,000 blocks that the sweep has yet to move.
+fn after_a_burst() -> Rig {
+    let mut tuning = Tuning::default();
+    tuning.paging.visit_moves = 1000;
+    let mut rig = Rig::new(1 << 20, tuning);
+    (0..80).for_each(|lot| rig.write((0..200).map(|it| (200 * lot + it, 1))));
+    assert!(rig.store.contents.recent.counts.puts >= 15_000);
+    rig
+}
+
+/// Completes everything but the reads, so that the sweep does not get on.
+fn hold_reads(rig: &mut Rig) {
+    for _ in 0..4 {
+        rig.poll();
+        while let Some(at) = rig.outstanding.iter().position(|it| !matches!(it.1, Op::Read { .. }))
+        {
+            rig.complete(at);
+        }
+    }
+}
+
+#[test]
+fn writes_do_not_wait_for_the_sweep_after_a_restart_with_a_long_log() {
+    let mut rig = after_a_burst();
+    rig.restart();
+    for block in 0..3000 {
+        assert_eq!(rig.store.room(1), Room::Yes, "write {block} has to wait for the sweep");
+        rig.store.write(rig.store.contents().volume(), block, data(2), Mark::Alone);
+        hold_reads(&mut rig);
+        rig.now += Duration::from_micros(100);
+    }
+}
+
+#[test]
+fn a_log_gives_no_room_back_that_writes_need_while_a_slow_sweep_catches_up() {
+    let mut rig = after_a_burst();
+    let length = |rig: &Rig| rig.store.contents.reserved[File::Log].len();
+    let longest = length(&rig);
+    for _ in 0..2000 {
+        hold_reads(&mut rig);
+        assert!(length(&rig) >= longest || !rig.store.sweep.pace.is_pressed());
+        if !rig.outstanding.is_empty() {
+            rig.complete(0);
+        }
+        rig.now += Duration::from_millis(200);
+    }
+    assert!(length(&rig) < longest / 4);
+}
+
 #[test]
 fn a_log_at_its_limit_holds_writes_back_and_grows_no_further() {
     let mut tuning = Tuning::tiny();
