@@ -14,6 +14,9 @@ impl Ticket {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadId(pub(crate) u64);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DepositId(pub(crate) u64);
+
 /// Whether more may be written now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {

@@ -17,6 +17,11 @@ pub(crate) enum Rule {
     ReuseOnlyAfterReads,
     /// No block is repaired while a visit may be moving it.
     RepairBetweenVisits,
+    /// A crash brings back what a deposit has displaced. So no other visit comes there until that one is vouched for.
+    VisitOnlyWhatIsSettled,
+    /// See [`deposits`](crate::deposits).
+    ForfeitWhatIsOvertaken,
+    ForfeitAfterRefusedSync,
 }
 
 #[cfg(test)]

@@ -65,6 +65,12 @@ pub struct Paging {
     pub homecomings: usize,
     /// A volume in no more pieces than this is never put in order.
     pub breaks_borne: u64,
+    /// The last so many blocks of a fetch go through the log, where they wait for no visit.
+    pub least_deposits: u64,
+    /// So do those of a segment that misses fewer than this for each of its pages.
+    pub deposits_per_page: u64,
+    /// For so long deposits gather, if they are few. A cut or a crash loses them.
+    pub deposits_wait: Duration,
     /// The sweep follows the load as averaged over this time, and the log may grow to hold thrice that.
     pub burst: Duration,
     /// For so long trims and drops gather, before the sweep goes to free their space.
@@ -91,6 +97,9 @@ impl Default for Paging {
             visit_moves: 56 << 10,
             homecomings: 2048,
             breaks_borne: 1 << 16,
+            least_deposits: 4096,
+            deposits_per_page: 4,
+            deposits_wait: Duration::from_millis(250),
             burst: Duration::from_secs(15),
             tidy_after: Duration::from_secs(10),
             lull: Duration::from_secs(60),
@@ -114,6 +123,8 @@ impl Paging {
             unjournaled_blocks: 24,
             visit_moves: 24,
             homecomings: 4,
+            // The tests of deposits choose their own.
+            least_deposits: u64::MAX,
             burst: Duration::from_millis(20),
             tidy_after: Duration::from_millis(100),
             lull: Duration::from_millis(600),

@@ -1,7 +1,7 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::schedule::{
-    COLD_MAP_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS,
+    COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS,
 };
 use twinvol_sim::search::Search;
 use twinvol_sim::{Coverage, runner};
@@ -94,6 +94,11 @@ fn schedules_keep_every_promise_with_snapshots() {
     for step in ["Take", "Release", "GiveUp", "Lose", "Rename"] {
         assert!(coverage.has(&format!("snapshot: {step}")), "they never exercise {step}");
     }
+}
+
+#[test]
+fn schedules_keep_every_promise_when_fetched_blocks_go_past_the_log() {
+    run_some_of_each_kind(DEPOSIT_SEEDS.start);
 }
 
 fn replay(seed: u64) {

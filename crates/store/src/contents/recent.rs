@@ -67,9 +67,9 @@ impl Recent {
         self.within(blocks).flat_map(|(it, part)| it.steps.iter().zip(std::iter::repeat(part)))
     }
 
-    /// Ranges that cover each of these blocks that has a change, sorted by their starts.
-    pub(crate) fn touched(&self, blocks: &Range<u32>) -> Vec<Range<u32>> {
-        let mut touched = Vec::new();
+    /// Ranges that cover each of these blocks that has a change, and some `more`, sorted by their starts.
+    pub(crate) fn touched(&self, blocks: &Range<u32>, more: &[u32]) -> Vec<Range<u32>> {
+        let mut touched = Vec::from_iter(more.iter().map(|&it| it..it + 1));
         for (step, part) in self.steps(blocks.clone()) {
             touched.extend(step.puts_in(&part).iter().map(|it| it.block..it.block + 1));
             touched.extend(step.runs_in(&part).iter().map(|it| it.blocks.clone()));

@@ -72,13 +72,20 @@ impl Rows {
     }
 
     /// Visits each block in which some version may have data, in order.
-    pub(crate) fn walk(&self, recent: &Recent, mut visit: impl FnMut(Row)) {
+    pub(crate) fn walk(&self, recent: &Recent, visit: impl FnMut(Row)) {
+        self.walk_with(&[], recent, visit);
+    }
+
+    /// The same, and these blocks too, which are in order.
+    pub(crate) fn walk_with(&self, mut more: &[u32], recent: &Recent, mut visit: impl FnMut(Row)) {
         let mut rows = self.items.chunk_by(|a, b| a.block == b.block).peekable();
         let (mut written, age) = (Vec::new(), &self.age);
         for (bucket, part) in recent.within(self.blocks.clone()) {
             let steps = &bucket.steps[..];
             let has_runs = steps.iter().any(|it| !it.runs_in(&part).is_empty());
             written.extend(steps.iter().flat_map(|it| it.puts_in(&part)).map(|it| it.block));
+            written
+                .extend(more.split_off(..more.partition_point(|&it| it < part.end)).unwrap_or(&[]));
             written.sort_unstable_by(|a: &u32, b| b.cmp(a));
             written.dedup();
             loop {

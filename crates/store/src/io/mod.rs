@@ -13,7 +13,7 @@ use bytes::Bytes;
 use self::gather::{Gather, Span};
 use super::entry::Address;
 use crate::disk::{DiskError, File, LOG_WRITERS, Op, OpId, Outcome};
-use crate::{ReadId, Ticket};
+use crate::{DepositId, ReadId, Ticket};
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -41,6 +41,9 @@ pub(crate) enum Writer {
     Space(File),
     /// With what the operation counts for.
     Visit(VisitId, usize),
+    Deposit(DepositId),
+    /// The sync of the file of slots with this index.
+    Deposits(usize),
     Lot,
     Repair(ReadId),
 }

@@ -36,7 +36,7 @@ impl Store {
         self.flaws.damaged_metadata += std::mem::take(&mut self.cache.damaged_blocks);
     }
 
-    fn fail_on(&mut self, result: Result<(), DiskError>) {
+    pub(super) fn fail_on(&mut self, result: Result<(), DiskError>) {
         if let Err(error) = result {
             self.failure.get_or_insert(error);
             self.io.stop_writing();
@@ -106,6 +106,8 @@ impl Store {
                 self.demand.is_sweep_refused |= !had_room;
                 self.sweep.stepped(id, weight);
             }
+            Writer::Deposit(id) => self.deposits.written(id, had_room, &mut self.space),
+            Writer::Deposits(index) => self.deposits.synced(index),
             Writer::Lot => self.flaws.mended_metadata += self.parking.written(now, had_room),
             Writer::Repair(id) => self.repairs.written(id, &mut self.reads),
         }
@@ -122,8 +124,9 @@ impl Store {
         self.cache.poll(&self.contents, self.tuning.paging.cached_pages, &mut self.io);
         self.parking.poll(now, self.tuning.paging.scrub_lap, &self.contents, &mut self.io);
         let clock = |moved: Duration, waiting| if waiting { moved.min(now) } else { Duration::MAX };
-        let committing =
-            self.ticket() > self.durable() || (self.demand.is_waiting && self.io.is_busy());
+        let committing = self.ticket() > self.durable()
+            || self.deposits.is_writing()
+            || (self.demand.is_waiting && self.io.is_busy());
         self.commits_moved = clock(self.commits_moved, committing);
         self.reads_moved = clock(self.reads_moved, self.io.is_reading());
         self.io.ready.drain(..)
@@ -140,6 +143,7 @@ impl Store {
         self.repairs.poll(map, |block| self.sweep.has(block), &mut self.reads, io);
         self.poll_space(now);
         self.poll_parking(now);
+        self.deposits.poll(now, &self.tuning.paging, &mut self.space, &mut self.io);
 
         // A commit that somebody waits for goes out without waiting for a slice of the sweep's.
         let has_committed = self.commits.closed > closed && !self.sweep.is_hurried();
@@ -198,22 +202,32 @@ impl Store {
     }
 
     fn poll_sweep(&mut self, now: Duration) -> Result<(), DiskError> {
-        let Store { tuning, contents, commits, reads, repairs, cache, space, io, .. } = self;
+        let Store { tuning, contents, commits, reads, repairs, cache, space, deposits, io, .. } =
+            self;
         let paging = &tuning.paging;
-        let mut parts = Parts { now, paging, contents, commits, reads, repairs, cache, space, io };
+        let mut parts =
+            Parts { now, paging, contents, commits, reads, repairs, cache, space, deposits, io };
         if let Some(change) = self.sweep.order(&mut parts) {
             self.change(&change);
-        } else if let Some(Ended { swept, old, bodies }) = self.sweep.poll(&mut parts)? {
-            // A page's hash may hold although its rows make no sense.
-            if !self.contents.can_take(&swept.segments) {
-                return Err(DiskError::Io("the store's map is damaged".into()));
-            }
-            self.flaws.mended_metadata += self.cache.replace(&old, &swept.segments, &bodies);
-            self.demand.is_sweep_refused = false;
-            let freed = swept.freed.clone();
-            self.change(&Change::Swept(Box::new(swept)));
-            self.space.retire(freed, self.commits.logged, self.reads.next);
+        } else if let Some(ended) = self.sweep.poll(&mut parts)? {
+            self.end_visit(ended)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn end_visit(
+        &mut self,
+        Ended { swept, old, bodies }: Ended,
+    ) -> Result<(), DiskError> {
+        // A page's hash may hold although its rows make no sense.
+        if !self.contents.can_take(&swept.segments) {
+            return Err(DiskError::Io("the store's map is damaged".into()));
+        }
+        self.flaws.mended_metadata += self.cache.replace(&old, &swept.segments, &bodies);
+        self.demand.is_sweep_refused = false;
+        let freed = swept.freed.clone();
+        self.change(&Change::Swept(Box::new(swept)));
+        self.space.retire(freed, self.commits.logged, self.reads.next);
         Ok(())
     }
 
@@ -231,6 +245,7 @@ impl Store {
     fn next_idle_commit(&self) -> Option<Duration> {
         let is_eager = self.demand.is_waiting
             || self.sweep.is_hurried()
+            || self.sweep.awaits_vouching(&self.deposits, &self.commits)
             || self.space.retired() >= MOST_VISITS
             || self.has_large_batch();
         let due = match is_eager && !self.demand.lacks_zones {
@@ -293,6 +308,7 @@ impl Store {
             self.checkpoints.deadline(),
             self.space.deadline(&self.commits),
             self.io.deadline(),
+            self.deposits.deadline(),
             self.sweep.deadline(oldest_read).filter(|_| !self.has_large_batch()),
             self.sweep.pace.deadline(&self.contents, paging).filter(|_| !self.has_large_batch()),
             self.cache.next_scrub(paging.scrub_lap, &self.contents.directory),

@@ -1,5 +1,6 @@
 //! A running store: its parts, and what its owner can ask of it.
 
+mod depositing;
 mod driving;
 mod room;
 
@@ -9,6 +10,7 @@ use bytes::Bytes;
 
 use super::contents::Contents;
 use super::contents::change::{Change, Written};
+use super::deposits::Deposits;
 use super::entry::{Entry, Source};
 use super::io::Io;
 use super::log::checkpoint::Checkpoints;
@@ -65,6 +67,7 @@ pub struct Store {
     pub(super) space: Space,
     pub(super) sweep: Sweep,
     pub(super) cache: Cache,
+    deposits: Deposits,
     parking: Parking,
     reads: Reads,
     repairs: Repairs,
@@ -104,6 +107,7 @@ impl Store {
             tuning,
             contents,
             checkpoints,
+            deposits: Deposits::default(),
             parking: Parking::default(),
             reads: Reads::default(),
             repairs: Repairs::default(),
@@ -204,6 +208,7 @@ impl Store {
             record,
             Record::Zero { .. } | Record::Share { .. } | Record::Drop(_) | Record::Clear
         );
+        self.deposits.hear(&record, &self.contents, &mut self.space);
         self.change(&Change::Owners(record));
         self.owner_logged = self.commits.logged;
         if frees {

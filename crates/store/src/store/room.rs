@@ -14,6 +14,8 @@ use crate::{BLOCK_BYTES, Room};
 const MAX_UNWRITTEN_BLOCKS: usize = 4096;
 /// 32 MiB: the most that the log grows by, and keeps ready beyond its reserve.
 const MAX_LOG_STEP_BLOCKS: u64 = 8192;
+/// 128 MiB: the most that the slots grow by for deposits.
+const MAX_DEPOSITS_STEP: u64 = 1 << 15;
 
 impl Store {
     /// Asks for room to write this many blocks, or with 0, to log a large record. If there is none,
@@ -47,7 +49,7 @@ impl Store {
             (
                 File::Map,
                 self.space.available(File::Map)
-                    < needs::cells_for(blocks, &self.contents, &self.tuning),
+                    < needs::cells_for(blocks + self.deposits.count, &self.contents, &self.tuning),
             ),
             (File::Log, self.log_size().unused < self.log_needed(blocks)),
             (File::Blocks, self.spare_slots() < blocks),
@@ -100,6 +102,7 @@ impl Store {
             self.sweep.cells_wanted(),
             self.is_making_room(),
             self.space.is_tight(),
+            self.deposits.were_forfeited,
         )
     }
 
@@ -134,12 +137,17 @@ impl Store {
 
     /// At most. A block that has been overwritten counts twice until the sweep has come by.
     pub fn used_bytes(&self) -> u64 {
-        (self.contents.used_slots() + self.contents.recent.counts.puts) * BLOCK_BYTES as u64
+        (self.contents.used_slots() + self.claimed_slots()) * BLOCK_BYTES as u64
+    }
+
+    /// The map does not name them yet.
+    fn claimed_slots(&self) -> u64 {
+        self.contents.recent.counts.puts + self.deposits.count
     }
 
     /// What the files have room for without growing, if the log is no longer than it must be.
     pub fn spare_bytes(&self) -> u64 {
-        let slots = self.contents.free.slots().saturating_sub(self.contents.recent.counts.puts);
+        let slots = self.contents.free.slots().saturating_sub(self.claimed_slots());
         let (paging, slack) = (&self.tuning.paging, self.slack_zones() + 1);
         let kept =
             paging.min_log_blocks.max(paging.record_reserve_blocks + slack * self.zone_blocks());
@@ -187,13 +195,14 @@ impl Store {
         let obtainable = self.demand.obtainable_blocks.unwrap_or(u64::MAX);
         let least = 4 * u64::from(self.tuning.growth_blocks);
         let window = self.sweep.ordering.slots_wanted(&self.contents, obtainable, least);
-        let Store { contents, tuning, checkpoints, sweep, .. } = &*self;
+        let Store { contents, tuning, checkpoints, sweep, deposits, .. } = &*self;
+        let of_late = sweep.pace.peak_puts().max(4 * deposits.streak.min(MAX_DEPOSITS_STEP));
         let needs = POOLS.map(|pool| match pool {
             File::Log => self.zones_needed(blocks, log, is_making_room),
-            File::Blocks => {
-                needs::slots(blocks, sweep.pace.peak_puts(), contents, tuning).and(window)
+            File::Blocks => needs::slots(blocks, of_late, contents, tuning).and(window),
+            File::Map => {
+                needs::cells(blocks + deposits.count, sweep.cells_wanted(), contents, tuning)
             }
-            File::Map => needs::cells(blocks, sweep.cells_wanted(), contents, tuning),
             _ => needs::checkpoint(contents, &checkpoints.superblock.checkpoint, tuning),
         });
         let is_log_at_limit =

@@ -4,13 +4,16 @@
 //! New data goes over dead data of the same block, and so a volume stays in the order in which it was
 //! first written. If another version still needs the block's *home*, the new data lies *away* until then.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::block_set::Ascending;
 use crate::contents::bucket::Moment;
 use crate::contents::directory::Age;
 use crate::contents::rows::Row;
 use crate::contents::versions::Versions;
 use crate::contents::zones::Zones;
+use crate::deposits::{Deposit, Series};
 use crate::entry::{Address, Data, Location, Slot};
 use crate::page::{self, Holder, Item, Packer, Span, is_at_home};
 use crate::space::Space;
@@ -45,8 +48,18 @@ pub(super) struct Errand {
     pub(super) most: u64,
 }
 
+/// A visit's deposits.
+pub(super) struct Intake {
+    pub(super) series: Series,
+    /// Those of the slice that is being merged.
+    pub(super) next: VecDeque<Deposit>,
+    pub(super) entered: Ascending,
+    pub(super) count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Merger {
+    pub(super) intake: Option<Intake>,
     pub(super) errand: Option<Errand>,
     pub(super) packer: Packer,
     pub(super) moves: Vec<Move>,
@@ -93,6 +106,11 @@ impl Merger {
     #[inline]
     pub(super) fn merge(&mut self, row: Row, moment: &Moment, zones: &Zones, space: &mut Space) {
         if let ([], [most, others @ ..]) = (row.steps, row.items)
+            && self
+                .intake
+                .as_ref()
+                .and_then(|it| it.next.front())
+                .is_none_or(|it| it.block != row.block)
             && !self.is_out_of_place(row.block, most.data, space)
             && others.iter().all(|it| self.stands(it, moment.versions))
         {
@@ -156,11 +174,30 @@ impl Merger {
             self.dead.push(away);
         }
         self.run_errand(block, space);
+        self.enter_deposit(block, vacant.is_some());
         self.freed.extend(self.dead.iter().copied().filter_map(slot_of));
         page::make_row(block, &self.views, 1 + versions.others.len(), &mut self.row);
         self.row.extend(vacant.map(|it| Item { block, holder: Holder::Nobody, data: Some(it) }));
         self.packer.push(&self.row);
         Some(())
+    }
+
+    /// It comes last, so that what it displaces is only freed, and not overwritten.
+    fn enter_deposit(&mut self, block: u32, has_vacancy: bool) {
+        let Some(intake) = &mut self.intake else { return };
+        let Some(Deposit { slot, checksum, .. }) = intake.next.pop_front_if(|it| it.block == block)
+        else {
+            return;
+        };
+        intake.entered.push(block);
+        let index = self.views.iter().position(|it| it.0 == intake.series.version);
+        let index = index.expect("the version is older than the visit's cut");
+        let old = self.views[index].1.take();
+        self.freed
+            .extend(old.filter(|_| self.views.iter().all(|it| it.1 != old)).and_then(slot_of));
+        let has_home = has_vacancy || self.views.iter().any(|it| is_at_home(it.1));
+        let at = if has_home { Location::Away(slot) } else { Location::Home(slot) };
+        self.views[index].1 = Some(Data { at, checksum });
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 //! | What is visited | When |
 //! |---|---|
 //! | A segment with a damaged block | At once |
+//! | One with deposits | Once the fetch has passed it, or they have waited long |
 //! | One with trims, shares, dropped versions or blocks away from a free home | In a pass soon after those |
 //! | One with any change | When the cursor comes by, as `pace` has it, or in a lull |
 //! | Each, again and again | While nothing else is due, if the volume needs `ordering` |
@@ -15,11 +16,13 @@ pub(crate) mod parts;
 pub(crate) mod visit;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use self::merge::Intake;
 use self::ordering::{Ordering, Step};
 use self::output::Output;
 use self::pace::{LEAST_DEPTH, MOST_DEPTH, Pace};
@@ -28,12 +31,14 @@ use self::visit::{Ended, Stage, Visit};
 use super::contents::Contents;
 use super::contents::change::Change;
 use super::contents::directory::Segment;
+use super::deposits::{Deposits, Series};
 use super::entry::overlap;
 use super::io::{Io, Reader, VisitId};
+use super::log::commit::Commits;
 use super::map::cache::Cache;
 use super::rules::Rule;
-use crate::ReadId;
 use crate::disk::{DiskError, File, Outcome};
+use crate::{BlockSet, ReadId};
 
 pub(crate) const MOST_VISITS: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -69,6 +74,8 @@ pub(crate) struct Sweep {
     cursor: u32,
     /// The rest of a visit that ended early.
     unfinished: Option<u32>,
+    /// Where deposits have been settled, each until that position is vouched for.
+    settled: Vec<(Range<u32>, u64)>,
     tidying: Tidying,
     /// How many segments in a row the cursor could do nothing for.
     passed: u64,
@@ -161,13 +168,17 @@ impl Sweep {
             self.passed = 0;
             self.news.take_if(|logged| *logged <= parts.commits.vouched.at);
         }
-        let is_needed = !parts.repairs.is_idle() || parts.contents.has_many_runs();
+        self.settled.retain(|it| {
+            it.1 > parts.commits.vouched.at && !Rule::VisitOnlyWhatIsSettled.is_broken()
+        });
+        let is_needed =
+            !parts.repairs.is_idle() || self.intakes() > 0 || parts.contents.has_many_runs();
         self.is_yielding = self.pace.may_yield() && !self.is_hurried() && !is_needed;
         self.choose(parts);
         let rows = self.depth() * ROWS_PER_DEPTH;
         if let Some(visit) = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging))
         {
-            visit.merge(rows, parts.contents, parts.space, parts.paging)?;
+            visit.merge(rows, parts.contents, (parts.space, parts.deposits), parts.paging)?;
         }
         self.place(parts);
         Ok(self.write(parts))
@@ -203,8 +214,49 @@ impl Sweep {
         if self.unfinished.is_some_and(|it| self.begin(directory.segment_of(it), parts).is_some()) {
             self.unfinished = None;
         }
+        self.collect_deposits(parts);
         self.move_cursor(parts);
         self.tidy(parts);
+    }
+
+    fn intakes(&self) -> usize {
+        self.visits.values().filter_map(Visit::series).count()
+    }
+
+    fn collect_deposits(&mut self, parts: &mut Parts) {
+        let Some(series) = parts.deposits.series.filter(|it| it.since <= parts.cut().at) else {
+            return;
+        };
+        let mut from = 0;
+        for _ in 0..2 * MOST_VISITS {
+            let Some(block) = parts.deposits.first_waiting(from) else { return };
+            let segment = parts.contents.directory.segment_of(block);
+            from = segment.blocks.end;
+            if self.intakes() < MOST_VISITS - 1
+                && parts.deposits.are_due_in(&segment.blocks, parts.paging)
+                && self.begin(segment, parts).is_some()
+            {
+                let (next, entered, count) = Default::default();
+                self.visit(VisitId(self.begun)).merger.intake =
+                    Some(Intake { series, next, entered, count });
+                parts.deposits.visit_began();
+            }
+        }
+    }
+
+    pub(crate) fn awaits_vouching(&self, deposits: &Deposits, commits: &Commits) -> bool {
+        !self.settled.is_empty() || deposits.series.is_some_and(|it| it.since > commits.vouched.at)
+    }
+
+    /// Ends a visit that has entered deposits, and returns their blocks too. The caller logs it before `logged`.
+    pub(crate) fn settle(&mut self, series: Series, logged: u64) -> Option<(Ended, BlockSet)> {
+        let is_it = |_: &_, it: &mut Visit| it.is_done && it.series() == Some(series);
+        let (_, mut visit) = self.visits.extract_if(.., is_it).next()?;
+        self.settled.push((visit.blocks.start..visit.next, logged));
+        let entered = visit.merger.intake.take()?.entered.finish();
+        // The next deposits call for the rest.
+        visit.blocks.end = visit.next;
+        Some((self.end(visit), entered))
     }
 
     fn move_cursor(&mut self, parts: &mut Parts) {
@@ -264,7 +316,10 @@ impl Sweep {
     }
 
     fn is_free(&self, segment: &Segment, parts: &Parts) -> bool {
-        self.visits.values().all(|it| overlap(&it.blocks, &segment.blocks).is_empty())
+        let taken = self.visits.values().map(|it| &it.blocks);
+        taken
+            .chain(self.settled.iter().map(|it| &it.0))
+            .all(|it| overlap(it, &segment.blocks).is_empty())
             && !parts.repairs.any_within(&segment.blocks)
     }
 
@@ -310,6 +365,9 @@ impl Sweep {
                 (self.lacking_cells, self.has_chores) =
                     (self.lacking_cells.max(visit.cells_wanted()), true);
                 visit.abandon(parts.space);
+                if visit.series().is_some_and(|it| Some(it) == parts.deposits.series) {
+                    parts.deposits.refuse(parts.space);
+                }
                 return false;
             }
             if !lacks_cells {
@@ -327,11 +385,25 @@ impl Sweep {
         for (&id, visit) in
             self.visits.iter_mut().filter(|it| may_write(it.1, parts.reads.oldest()))
         {
-            if visit.output_mut().poll(parts.now, id, &mut allowed, parts.io) {
+            let is_done = visit.output_mut().poll(parts.now, id, &mut allowed, parts.io);
+            // With deposits, it is for the owner to end.
+            self.has_chores |= !std::mem::replace(&mut visit.is_done, is_done) && is_done;
+            if is_done && visit.series().is_none_or(|it| Some(it) != parts.deposits.series) {
                 done = done.or(Some(id));
             }
         }
         let visit = self.visits.remove(&done?)?;
+        let is_forfeited = visit.series().is_some();
+        let ended = self.end(visit);
+        if is_forfeited {
+            // As after a crash, the old pages stand, and a later visit does its work again.
+            parts.space.add(&ended.swept.taken);
+            self.hear(parts.commits.logged, true);
+        }
+        (!is_forfeited).then_some(ended)
+    }
+
+    fn end(&mut self, visit: Visit) -> Ended {
         visit.errand_reached().into_iter().for_each(|it| self.ordering.reached(it));
         let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
         self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
@@ -345,7 +417,7 @@ impl Sweep {
             self.tidying.wanted.get_or_insert(0);
         }
         (self.passed, self.has_chores, self.visits_made) = (0, true, self.visits_made + 1);
-        Some(writing.1)
+        writing.1
     }
 
     fn visit(&mut self, id: VisitId) -> &mut Visit {

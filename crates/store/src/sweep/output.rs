@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::merge::Move;
 use crate::disk::{DiskError, File, Op, Outcome};
-use crate::entry::{Address, SUPERBLOCKS};
+use crate::entry::{Address, SUPERBLOCKS, Units};
 use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
 use crate::zeros;
@@ -46,10 +46,17 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub(super) fn new(mut moves: Vec<Move>, cells: Vec<(Address, Vec<Bytes>)>) -> Output {
+    /// It also syncs the files in which the visit has `taken` anything, for the sake of its deposits.
+    pub(super) fn new(
+        mut moves: Vec<Move>,
+        cells: Vec<(Address, Vec<Bytes>)>,
+        taken: &Units,
+    ) -> Output {
         moves.sort_unstable_by_key(|it| it.to);
         let places = || moves.iter().map(|it| it.to).chain(cells.iter().map(|it| it.0));
-        let files = File::PAGED.into_iter().filter(|&file| places().any(|it| it.file == file));
+        let files = File::PAGED
+            .into_iter()
+            .filter(|&file| !taken[file].is_empty() || places().any(|it| it.file == file));
         let (files, mut pieces) = (files.collect(), Vec::new());
         let mut add = |content| pieces.push(Piece { content, attempts: 0, reads: 0 });
         for first in (0..moves.len()).step_by(PIECE_BLOCKS) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::contents::Contents;
 use crate::contents::directory::Segment;
+use crate::deposits::Deposits;
 use crate::io::Io;
 use crate::log::commit::{Commits, Cut};
 use crate::map::cache::Cache;
@@ -22,6 +23,7 @@ pub(crate) struct Parts<'a> {
     pub(crate) repairs: &'a Repairs,
     pub(crate) cache: &'a Cache,
     pub(crate) space: &'a mut Space,
+    pub(crate) deposits: &'a mut Deposits,
     pub(crate) io: &'a mut Io,
 }
 

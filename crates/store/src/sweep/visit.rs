@@ -15,6 +15,7 @@ use crate::contents::change::Swept;
 use crate::contents::directory::{Age, Segment};
 use crate::contents::recent::ALL_BLOCKS;
 use crate::contents::rows::Rows;
+use crate::deposits::{Deposits, Series};
 use crate::disk::{DiskError, File, Outcome};
 use crate::entry::{Address, Units};
 use crate::log::commit::Cut;
@@ -56,6 +57,8 @@ pub(super) struct Visit {
     /// Reads before this one may still be using what the visit overwrites.
     pub(super) next_read: ReadId,
     pub(super) merger: Merger,
+    /// All that it wrote is durable.
+    pub(super) is_done: bool,
 }
 
 impl Visit {
@@ -78,7 +81,13 @@ impl Visit {
             blocks,
             cut,
             next_read,
+            is_done: false,
         }
+    }
+
+    /// Whose deposits it takes.
+    pub(super) fn series(&self) -> Option<Series> {
+        self.merger.intake.as_ref().map(|it| it.series)
     }
 
     pub(super) fn output(&self) -> Option<&Output> {
@@ -120,17 +129,27 @@ impl Visit {
         &mut self,
         mut rows_left: usize,
         contents: &Contents,
-        space: &mut Space,
+        (space, deposits): (&mut Space, &mut Deposits),
         paging: &Paging,
     ) -> Result<(), DiskError> {
         const ROWS_FOR_A_SLICE: usize = 16;
         let recent = &contents.recent;
-        while rows_left > 0 && !self.has_merged_enough(paging) {
+        while rows_left > 0 && !self.has_merged_enough(contents, paging) {
             let (segment, bodies) = &self.old[self.current()];
             let rest = self.next..recent.bucket_of(self.next).blocks.end.min(segment.blocks.end);
             let key = segment.keys[segment.pages_of(&rest)].first();
-            let blocks = rest.start..key.map_or(rest.end, |it| it.end.min(rest.end));
-            let (touched, mut items, mut runs) = (recent.touched(&blocks), Vec::new(), Vec::new());
+            let mut blocks = rest.start..key.map_or(rest.end, |it| it.end.min(rest.end));
+            let mut deposited = Vec::new();
+            if let Some(intake) =
+                self.merger.intake.as_mut().filter(|it| Some(it.series) == deposits.series)
+            {
+                intake.next = deposits.take(&mut blocks, contents, space).into();
+                intake.count += intake.next.len();
+                self.merger.taken.extend(intake.next.iter().map(|it| it.slot));
+                deposited.extend(intake.next.iter().map(|it| it.block));
+            }
+            let touched = recent.touched(&blocks, &deposited);
+            let (mut items, mut runs) = (Vec::new(), Vec::new());
             let touched = if self.merger.errand.is_some() { &[ALL_BLOCKS] } else { &touched[..] };
             for body in &bodies[segment.pages_of(&blocks)] {
                 page::decode_around(body, (&blocks, touched), &mut items, &mut runs);
@@ -141,7 +160,7 @@ impl Visit {
                 Moment { versions: &self.cut.versions, cut: self.cut.at, latest: recent.latest };
             let (mut count, others) = (ROWS_FOR_A_SLICE, moment.versions.others.len());
             self.merger.begin(segment.age, moment.versions);
-            rows.walk(recent, |row| {
+            rows.walk_with(&deposited, recent, |row| {
                 count += row.items.len().max(1) + others * row.steps.len() / 2;
                 while let Some(run) = runs.next_if(|it| it.first <= row.block) {
                     self.merger.packer.push_run(run);
@@ -151,7 +170,7 @@ impl Visit {
             (self.next, rows_left) = (rows.blocks.end, rows_left.saturating_sub(count));
         }
         space.put_back(&mut self.merger.at_hand);
-        if self.has_merged_enough(paging) {
+        if self.has_merged_enough(contents, paging) {
             self.stage = Stage::Placing(self.drafts(contents.geometry().most_pages())?);
         }
         Ok(())
@@ -159,11 +178,17 @@ impl Visit {
 
     /// One segment can have most of the log. It then takes several visits, so that each has a bounded
     /// record. But a full one that is wholly overwritten is not split for that.
-    fn has_merged_enough(&self, paging: &Paging) -> bool {
+    fn has_merged_enough(&self, contents: &Contents, paging: &Paging) -> bool {
         let has_rows_left =
             self.old.iter().filter_map(|it| it.0.keys.last()).any(|it| it.end > self.next);
+        let deposits = self.merger.intake.as_ref().map_or(0, |it| it.count);
+        // A fetch into an empty part of the map fills each cell, and waits for few of the log's blocks.
+        let is_enough_for_now = self.merger.packer.pages.len() + 2
+            >= contents.geometry().most_pages()
+            || self.merger.moves.len() > paging.visit_moves / 16;
         self.next == self.blocks.end
-            || self.merger.moves.len() >= paging.visit_moves << u8::from(has_rows_left)
+            || self.merger.moves.len() + deposits >= paging.visit_moves << u8::from(has_rows_left)
+            || (deposits > 0 && !has_rows_left && is_enough_for_now)
     }
 
     fn drafts(&mut self, most_pages: usize) -> Result<Vec<Draft>, DiskError> {
@@ -222,9 +247,9 @@ impl Visit {
             segments.push(segment);
             bodies.extend(pages.into_iter().map(|it| it.body));
         }
+        let output = Output::new(std::mem::take(&mut self.merger.moves), cells, &taken);
         let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
         let ended = Ended { swept, old: self.old.drain(..).map(|it| it.0).collect(), bodies };
-        let output = Output::new(std::mem::take(&mut self.merger.moves), cells);
         self.stage = Stage::Writing(Box::new((output, ended)));
     }
 

@@ -16,6 +16,9 @@ use crate::log::layout::HEAD_BLOCKS;
 use crate::rules::{BROKEN, Rule};
 use crate::{Recovered, Ticket, Tuning};
 
+/// From this seed on, the owner makes deposits too.
+const DEPOSIT_SEEDS: u64 = 1_000_000_000;
+
 /// A commit that has been sent to the disk.
 struct Closed {
     ticket: Ticket,
@@ -49,12 +52,15 @@ impl World {
         tuning.paging.burst = Duration::from_millis(rng.choice([2, 20, 200]).unwrap());
         tuning.paging.tidy_after = Duration::from_millis(rng.choice([5, 100, 900]).unwrap());
         tuning.paging.breaks_borne *= seed % 2;
+        (tuning.paging.least_deposits, tuning.paging.deposits_per_page) = (0, seed % 4 / 3);
+        tuning.paging.deposits_wait = Duration::from_millis(seed % 3 * 5);
         let (blocks, stride) =
             (rng.choice([8, 60, 300]).unwrap(), rng.choice([16, 16, 70_000]).unwrap());
         let mut rig = Rig::new((blocks / 16 + 1) * stride, tuning);
         (rig.disk.cannot_punch, rig.rng) = (rng.u8(..8) == 0, rng);
         let (closed, carried, rotten) = Default::default();
-        let owner = Owner::new(rig, blocks, stride);
+        let mut owner = Owner::new(rig, blocks, stride);
+        owner.makes_deposits = seed >= DEPOSIT_SEEDS;
         World { owner, closed, vouched_events: 0, carried, slow: None, rotten, crashes: 0 }
     }
 
@@ -124,6 +130,7 @@ impl World {
     /// A write is always answered, and refused only when the log has been emptied.
     fn wait_for_room(&mut self) {
         let rig = &mut self.owner.rig;
+        rig.store.end_deposits();
         rig.pass(Duration::from_millis(1100));
         if !rig.has_room(30) {
             assert!(rig.disk.capacity.is_some() && rig.store.is_short_of_space());
@@ -231,6 +238,7 @@ impl World {
         };
         assert!((0..2000).any(is_answered), "a request is never answered");
         let Owner { rig, model, .. } = &mut self.owner;
+        rig.store.end_deposits();
         rig.pass(Duration::from_secs(2));
         rig.sweep_all();
         rig.pass(2 * rig.tuning.paging.scrub_lap);
@@ -252,8 +260,8 @@ impl World {
     }
 }
 
-/// Returns how many crashes and visits there were.
-fn run(seed: u64) -> [u64; 2] {
+/// Returns how many crashes and visits there were, and how many deposits were settled.
+fn run(seed: u64) -> [u64; 3] {
     let (mut world, mut busyness, mut visits) = (World::new(seed), 0, 0);
     for turn in 0..1000 {
         if turn % 50 == 0 {
@@ -265,7 +273,7 @@ fn run(seed: u64) -> [u64; 2] {
         world.fault();
     }
     world.settle();
-    [world.crashes, visits]
+    [world.crashes, visits, world.owner.settled_blocks]
 }
 
 /// `TWINVOL_STORE_SEEDS=FIRST..END` runs others.
@@ -277,7 +285,7 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
     let (mut totals, mut failed) = ([0; 2], Vec::new());
     for seed in first..end {
         match std::panic::catch_unwind(|| run(seed)) {
-            Ok([crashes, visits]) => totals = [totals[0] + crashes, totals[1] + visits],
+            Ok([crashes, visits, _]) => totals = [totals[0] + crashes, totals[1] + visits],
             Err(_) => failed.push(seed),
         }
     }
@@ -287,11 +295,18 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
 }
 
 #[test]
+fn a_store_with_deposits_agrees_with_its_model_through_crashes_rot_and_full_disks() {
+    let settled: u64 = (DEPOSIT_SEEDS..).take(40).map(|seed| run(seed)[2]).sum();
+    assert!(settled > 400, "only {settled} blocks were settled");
+}
+
+#[test]
 fn breaking_any_rule_of_the_paged_store_fails_the_model() {
     use Rule::*;
-    let notice = |rule| {
+    let notice = |rule, first: u64| {
         BROKEN.set(Some(rule));
-        let seed = (0..4000).find(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
+        let seed =
+            (first..first + 4000).find(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
         println!("{rule:?} is noticed with seed {seed:?}");
         BROKEN.set(None);
         run(seed.unwrap_or_else(|| panic!("nothing notices if {rule:?} is broken")));
@@ -307,7 +322,10 @@ fn breaking_any_rule_of_the_paged_store_fails_the_model() {
             ReuseOnlyAfterReads,
             RepairBetweenVisits,
         ] {
-            scope.spawn(move || notice(rule));
+            scope.spawn(move || notice(rule, 0));
+        }
+        for rule in [VisitOnlyWhatIsSettled, ForfeitWhatIsOvertaken, ForfeitAfterRefusedSync] {
+            scope.spawn(move || notice(rule, DEPOSIT_SEEDS));
         }
     });
 }

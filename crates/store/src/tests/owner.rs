@@ -31,16 +31,33 @@ pub(super) struct Owner {
     /// The value that each mends, and when it began.
     repairs: BTreeMap<ReadId, (u32, u64)>,
     kept: Vec<(Block, Entry)>,
+    pub(super) makes_deposits: bool,
+    /// The version that it is fetching, and what it has deposited there. A block always gets the same.
+    fetch: Option<(VersionId, BTreeMap<u32, Entry>)>,
+    pub(super) settled_blocks: u64,
 }
 
 impl Owner {
     pub(super) fn new(rig: Rig, blocks: u32, stride: u32) -> Owner {
-        let (questions, reads, repairs, kept) = Default::default();
-        Owner { rig, model: Model::default(), blocks, stride, questions, reads, repairs, kept }
+        let (questions, reads, repairs, kept, makes_deposits, fetch, settled_blocks) =
+            Default::default();
+        Owner {
+            rig,
+            model: Model::default(),
+            blocks,
+            stride,
+            questions,
+            reads,
+            repairs,
+            kept,
+            makes_deposits,
+            fetch,
+            settled_blocks,
+        }
     }
 
     pub(super) fn forget_requests(&mut self) {
-        (self.questions, self.reads, self.repairs, self.kept) = Default::default();
+        (self.questions, self.reads, self.repairs, self.kept, self.fetch) = Default::default();
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -86,6 +103,10 @@ impl Owner {
     pub(super) fn act(&mut self, times: u8) {
         let before = self.model.events.len();
         (0..times).for_each(|_| self.act_once());
+        if self.makes_deposits {
+            self.deposit();
+            self.settle_deposits();
+        }
         self.hear();
         self.ask();
         if self.model.events.len() > before {
@@ -145,6 +166,56 @@ impl Owner {
         }
         if let Some(to) = also_to {
             self.log(Record::Share { from: version, to, blocks: blocks.into_iter().collect() });
+        }
+    }
+
+    fn deposit(&mut self) {
+        let is_gone = |it: &mut (VersionId, _)| !self.model.contents.has(it.0);
+        if self.fetch.take_if(is_gone).is_some() || self.rig.rng.u8(..100) == 0 {
+            self.rig.store.end_deposits();
+            self.fetch = None;
+        }
+        let (any, blocks, more) = (self.whole_version(), self.some_blocks(), self.some_set());
+        let version = self.fetch.get_or_insert((any, BTreeMap::new())).0;
+        let missing = self.model.contents.set(Set::Missing(version)).clone();
+        if missing.is_empty() || self.rig.rng.u8(..100) == 0 {
+            if self.rig.store.room(0) == Room::Yes {
+                self.log(Record::Edit {
+                    set: Set::Missing(version),
+                    op: SetOp::Union,
+                    blocks: more,
+                });
+            }
+            return;
+        }
+        let blocks = Vec::from_iter(blocks.into_iter().filter(|&it| missing.contains(it)));
+        let (store, entries) = (&mut self.rig.store, &mut self.fetch.as_mut().unwrap().1);
+        if !blocks.is_empty()
+            && store.room(blocks.len()) == Room::Yes
+            && store.prefers_deposit(version, blocks[0])
+        {
+            let mut entry =
+                |block| *entries.entry(block).or_insert_with(|| self.model.new_entry(block));
+            store.deposit(
+                version,
+                blocks.into_iter().map(|it| (it, data(value_of(entry(it))))).collect(),
+            );
+        }
+    }
+
+    /// A second deposit of a settled block is dropped, or else forfeited before the block is missing again.
+    fn settle_deposits(&mut self) {
+        let Some((version, blocks)) = self.rig.store.settle_deposits() else { return };
+        self.settled_blocks += blocks.len();
+        for block in blocks.iter() {
+            assert!(self.model.contents.set(Set::Missing(version)).contains(block));
+            let entry = self.fetch.as_mut().unwrap().1.remove(&block).unwrap();
+            self.model.add(Event::Logged(Record::Put {
+                version,
+                block,
+                entry,
+                mark: Mark::Fetched,
+            }));
         }
     }
 

@@ -30,6 +30,9 @@ pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
 /// From this seed on, they also have discards and allocated zeros, and only every third has that map.
 pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
 
+/// In these, fetched blocks go past the log, however few they are. Every other has snapshots too.
+pub const DEPOSIT_SEEDS: Range<u64> = 13_000_000_000_000..14_000_000_000_000;
+
 /// From this seed on, the only writer is impatient too, and some links lose packets.
 pub const IMPATIENT_SEEDS: u64 = 5_000_000_000_000;
 
@@ -305,6 +308,12 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     if is_cold {
         setup.config.store.paging.cached_pages = 0;
     }
+    if DEPOSIT_SEEDS.contains(&seed) {
+        let paging = &mut setup.config.store.paging;
+        (paging.least_deposits, paging.deposits_per_page) =
+            pick(&mut rng, &[(0, 0), (0, 0), (2, 0), (1, 1)]);
+        paging.deposits_wait = Duration::from_millis(pick(&mut rng, &[0, 5, 250]));
+    }
     // One in five carries nothing, and one runs out a few commits after each start.
     match seed % 5 {
         3 => setup.config.carried_bytes_per_day = 0,
@@ -313,6 +322,7 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     }
     let has_snapshots =
         SNAPSHOT_SEEDS.contains(&seed) || (GROWING_SEEDS.contains(&seed) && seed % 2 == 1);
+    let has_snapshots = has_snapshots || (DEPOSIT_SEEDS.contains(&seed) && seed % 2 == 1);
     if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the usual patience, it leaves at every step of everything.
         let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));

@@ -1,0 +1,248 @@
+//! *Deposits*: blocks that a version is missing, written straight to free slots. So a long fetch is written
+//! once, and stays out of the commits that clients wait for.
+//!
+//! Nothing names a deposit, and its block stays missing, until a visit has entered it into the map and the
+//! owner *settles* that visit. To the owner, that is the moment of the write. A crash before it frees the slot.
+//!
+//! The visit's pages are as of an earlier moment. That is the same as a write now only if no record in
+//! between has read the version, or has made a block missing again. Any that may *forfeits* all deposits.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::contents::Contents;
+use crate::disk::Op;
+use crate::entry::{SLOT_FILES, Slot};
+use crate::io::{Io, Writer};
+use crate::rules::Rule;
+use crate::space::Space;
+use crate::tuning::Paging;
+use crate::{DepositId, Record, Set, VersionId, checksum};
+
+/// 8 MiB. A commit's sync may have to wait for all that the disk has cached, so that stays under twice this.
+const SYNC_BLOCKS: u64 = 2048;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Deposit {
+    pub(crate) block: u32,
+    pub(crate) slot: Slot,
+    pub(crate) checksum: u32,
+}
+
+/// The deposits between two forfeits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Series {
+    pub(crate) version: VersionId,
+    /// Only a visit that has all before this position may take them.
+    pub(crate) since: u64,
+    first: DepositId,
+}
+
+#[derive(Default)]
+pub(crate) struct Deposits {
+    pub(crate) series: Option<Series>,
+    last: DepositId,
+    writing: BTreeMap<DepositId, Vec<Deposit>>,
+    /// For a visit.
+    waiting: BTreeMap<u32, Deposit>,
+    /// Those of the series, wherever they are.
+    pub(crate) count: u64,
+    /// How many there have been since there last were none.
+    pub(crate) streak: u64,
+    latest_block: u32,
+    /// When those that wait are due, however few they are.
+    due: Option<Duration>,
+    is_overdue: bool,
+    /// No more are expected for now.
+    has_ended: bool,
+    /// The last answer to whether some blocks are worth a visit.
+    verdict: (Range<u32>, bool),
+    /// For each of [`SLOT_FILES`], the blocks that no sync covers, and those that one is covering.
+    unsynced: [[u64; 2]; 2],
+    refused_syncs: u64,
+    /// The disk has lacked room. The log knows how to wait for that, so it takes all from now on.
+    pub(crate) is_refused: bool,
+    /// The owner has yet to hear of it.
+    pub(crate) were_forfeited: bool,
+}
+
+impl Deposits {
+    pub(crate) fn are_worth_it(
+        &mut self,
+        version: VersionId,
+        block: u32,
+        contents: &Contents,
+        paging: &Paging,
+    ) -> bool {
+        let missing = contents.set(Set::Missing(version));
+        let are_many = missing.len().saturating_sub(self.count) >= paging.least_deposits;
+        if are_many && !self.verdict.0.contains(&block) {
+            let segment = contents.directory.segment_of(block);
+            let rest = block..segment.blocks.end;
+            let least = paging.deposits_per_page * segment.keys.len() as u64;
+            self.verdict = (rest.clone(), least == 0 || missing.count(rest) >= least);
+        }
+        self.has_ended = !(are_many && self.verdict.1 && !self.is_refused);
+        !self.has_ended
+    }
+
+    pub(crate) fn add(
+        &mut self,
+        (version, logged): (VersionId, u64),
+        blocks: Vec<(u32, Bytes)>,
+        space: &mut Space,
+        io: &mut Io,
+    ) -> DepositId {
+        let first = DepositId(self.last.0 + 1);
+        let series = self.series.get_or_insert(Series { version, since: logged, first });
+        assert_eq!(series.version, version, "one version at a time has deposits");
+        let (mut deposits, mut at_hand) = (Vec::new(), Vec::new());
+        for (block, data) in &blocks {
+            if at_hand.is_empty() {
+                at_hand = space.take_slots((blocks.len() - deposits.len()) as u64);
+            }
+            let slot = at_hand.pop().expect("there is room");
+            deposits.push(Deposit { block: *block, slot, checksum: checksum(*block, data) });
+            self.latest_block = *block;
+        }
+        self.count += blocks.len() as u64;
+        self.streak += blocks.len() as u64;
+        let mut data = blocks.into_iter().map(|it| it.1);
+        for run in deposits.chunk_by(|a, b| a.slot.address().precedes(b.slot.address())) {
+            self.last.0 += 1;
+            let (to, parts) = (run[0].slot.address(), data.by_ref().take(run.len()).collect());
+            let write = Op::Write { file: to.file, offset: to.offset(), parts };
+            io.submit(Writer::Deposit(self.last), write);
+            self.writing.insert(self.last, run.to_vec());
+        }
+        self.last
+    }
+
+    pub(crate) fn written(&mut self, id: DepositId, had_room: bool, space: &mut Space) {
+        if !had_room {
+            self.refuse(space);
+        }
+        let mut deposits = self.writing.remove(&id).expect("it ends once");
+        let file = SLOT_FILES.iter().position(|&it| it == deposits[0].slot.address().file);
+        self.unsynced[file.expect("it is a slot")][0] += deposits.len() as u64;
+        if self.series.is_some_and(|it| id >= it.first) {
+            let doubles = deposits.iter().filter_map(|&it| self.waiting.insert(it.block, it));
+            deposits = doubles.collect();
+            self.count -= deposits.len() as u64;
+        }
+        give_back(deposits, space);
+    }
+
+    /// `index` is that of its file among [`SLOT_FILES`].
+    pub(crate) fn synced(&mut self, index: usize) {
+        self.unsynced[index][1] = 0;
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        !self.writing.is_empty() || self.unsynced.iter().any(|it| it[1] > 0)
+    }
+
+    pub(crate) fn has_taken(&self, id: DepositId) -> bool {
+        self.writing.keys().next().is_none_or(|&first| first > id)
+            && self.unsynced.iter().all(|[new, syncing]| new + syncing < 2 * SYNC_BLOCKS)
+    }
+
+    pub(crate) fn poll(&mut self, now: Duration, paging: &Paging, space: &mut Space, io: &mut Io) {
+        // A sync that has found no room may have dropped any write, and the data is no longer here.
+        let before = std::mem::replace(&mut self.refused_syncs, io.refused_syncs(&SLOT_FILES));
+        let is_in_doubt =
+            before != self.refused_syncs && !Rule::ForfeitAfterRefusedSync.is_broken();
+        if self.count > 0 && (is_in_doubt || space.is_tight()) {
+            self.refuse(space);
+        }
+        for (index, [new, syncing]) in self.unsynced.iter_mut().enumerate() {
+            if *new >= SYNC_BLOCKS && *syncing == 0 {
+                *syncing = std::mem::take(new);
+                io.submit(Writer::Deposits(index), Op::Sync { file: SLOT_FILES[index] });
+            }
+        }
+        if self.waiting.is_empty() {
+            self.visit_began();
+            self.streak *= u64::from(self.count > 0);
+        } else {
+            self.is_overdue = now >= *self.due.get_or_insert(now + paging.deposits_wait);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.due.filter(|_| !self.is_overdue)
+    }
+
+    /// Before a record is applied.
+    pub(crate) fn hear(&mut self, record: &Record, contents: &Contents, space: &mut Space) {
+        let Some(Series { version, .. }) = self.series else { return };
+        let is_missing_some = |it| !contents.set(Set::Missing(it)).is_empty();
+        let disturbs = match *record {
+            Record::Branch(it) | Record::Excerpt { from: it, .. } => it == version,
+            Record::Switch(it) | Record::Drop(it) => it == version,
+            Record::Share { from, to, .. } => {
+                from == version || (to == version && is_missing_some(from))
+            }
+            Record::Edit { set, .. } | Record::Combine { set, .. } => set == Set::Missing(version),
+            Record::Zero { .. } | Record::Note { .. } | Record::Append { .. } => false,
+            _ => true,
+        };
+        if disturbs && !Rule::ForfeitWhatIsOvertaken.is_broken() {
+            self.forfeit(space);
+        }
+    }
+
+    /// Those that are being written, or that a visit has, give their slots back when that ends.
+    pub(crate) fn forfeit(&mut self, space: &mut Space) {
+        give_back(std::mem::take(&mut self.waiting).into_values(), space);
+        self.were_forfeited |= self.count > 0;
+        (self.series, self.count, self.verdict) = Default::default();
+    }
+
+    pub(crate) fn refuse(&mut self, space: &mut Space) {
+        self.is_refused = true;
+        self.forfeit(space);
+    }
+
+    pub(crate) fn first_waiting(&self, from: u32) -> Option<u32> {
+        self.waiting.range(from..).next().map(|it| *it.0)
+    }
+
+    /// A segment is visited once the fetch has passed it.
+    pub(crate) fn are_due_in(&self, blocks: &Range<u32>, paging: &Paging) -> bool {
+        !blocks.contains(&self.latest_block)
+            || self.waiting.len() >= paging.visit_moves / 4
+            || self.is_overdue
+            || (self.has_ended && self.writing.is_empty())
+    }
+
+    pub(crate) fn visit_began(&mut self) {
+        (self.due, self.is_overdue) = (None, false);
+    }
+
+    /// Takes the first few of these `blocks`, which then end before the next. One that has been written
+    /// meanwhile is dropped.
+    pub(crate) fn take(
+        &mut self,
+        blocks: &mut Range<u32>,
+        contents: &Contents,
+        space: &mut Space,
+    ) -> Vec<Deposit> {
+        /// They fill less than a page.
+        const MOST: usize = 256;
+        let missing = contents.set(Set::Missing(self.series.expect("it is current").version));
+        blocks.end = self.waiting.range(blocks.clone()).nth(MOST).map_or(blocks.end, |it| *it.0);
+        let all = self.waiting.extract_if(blocks.clone(), |_, _| true).map(|it| it.1);
+        let (taken, dropped): (_, Vec<_>) = all.partition(|it| missing.contains(it.block));
+        self.count -= dropped.len() as u64;
+        give_back(dropped, space);
+        taken
+    }
+}
+
+fn give_back(deposits: impl IntoIterator<Item = Deposit>, space: &mut Space) {
+    space.put_back(&mut deposits.into_iter().map(|it| it.slot).collect());
+}
