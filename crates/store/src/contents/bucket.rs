@@ -93,15 +93,17 @@ impl Step {
         None
     }
 
-    /// It overlaps none that is there.
-    pub(super) fn add_run(&mut self, run: Run) {
-        let index = self.run_indexes(&run.blocks).start;
-        match self.runs[..index].last_mut() {
-            Some(last) if (last.blocks.end, last.at) == (run.blocks.start, run.at) => {
-                last.blocks.end = run.blocks.end;
-            }
-            _ => self.runs.insert(index, run),
+    /// They are in order, and none that is there lies among them.
+    pub(super) fn add_runs(&mut self, runs: impl IntoIterator<Item = Run>) {
+        let mut runs = runs.into_iter().peekable();
+        let index = runs.peek().map_or(0, |first| self.run_indexes(&first.blocks).start);
+        if let Some(last) = self.runs[..index].last_mut()
+            && let Some(run) =
+                runs.next_if(|it| (last.blocks.end, last.at) == (it.blocks.start, it.at))
+        {
+            last.blocks.end = run.blocks.end;
         }
+        self.runs.splice(index..index, runs);
     }
 
     /// Takes out the changes to these blocks from before `cut`, and hands the puts' positions to `gone`.

@@ -147,27 +147,39 @@ impl Recent {
         self.edit(blocks, |bucket, blocks, zones| {
             let step = bucket.step_for(version, newest);
             step.remove(&blocks, u64::MAX, latest, |position| zones.end_use(position));
-            step.add_run(Run { blocks, at });
+            step.add_runs([Run { blocks, at }]);
         });
     }
 
+    /// The `runs` are in order.
     pub(super) fn share(
         &mut self,
         from: VersionId,
         [version, newest]: [VersionId; 2],
-        blocks: Range<u32>,
+        runs: &[Range<u32>],
         at: u64,
     ) {
         let from = Some(from);
-        self.edit(blocks, |bucket, blocks, _| {
-            let is_alike =
-                |it: &&mut Step| (it.version, it.newest, it.from) == (version, newest, from);
-            let run = Run { blocks, at };
-            match bucket.steps.last_mut().filter(is_alike) {
-                Some(step) if step.runs_in(&run.blocks).is_empty() => step.add_run(run),
-                _ => bucket.push(Step { version, newest, from, runs: vec![run], puts: Vec::new() }),
-            }
-        });
+        let is_alike = |it: &&mut Step| (it.version, it.newest, it.from) == (version, newest, from);
+        // A bucket splits only once for each edit.
+        for some in runs.chunks(self.bucket_changes.div_ceil(2)) {
+            self.edit(some[0].start..some[some.len() - 1].end, |bucket, blocks, _| {
+                let later = &some[some.partition_point(|it| it.end <= blocks.start)..];
+                let within = &later[..later.partition_point(|it| it.start < blocks.end)];
+                let runs = within.iter().map(|it| Run { blocks: overlap(it, &blocks), at });
+                match bucket.steps.last_mut().filter(is_alike) {
+                    _ if within.is_empty() => {}
+                    Some(step) if step.runs_in(&blocks).is_empty() => step.add_runs(runs),
+                    _ => bucket.push(Step {
+                        version,
+                        newest,
+                        from,
+                        runs: runs.collect(),
+                        puts: Vec::new(),
+                    }),
+                }
+            });
+        }
     }
 
     /// The map now has the changes to these blocks from before `cut`.

@@ -41,6 +41,9 @@ pub(crate) struct Args {
     /// Merge too, which takes minutes at 500 million
     #[arg(long)]
     pub merge: bool,
+    /// Nothing but that merge
+    #[arg(long, requires = "merge")]
+    pub only: bool,
 }
 
 pub(crate) fn row(millions: u64, sides: u8, occasion: &str) -> String {
@@ -56,6 +59,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             let mut depot = None;
             for (number, occasion) in (0..).zip(OCCASIONS) {
                 match occasion {
+                    _ if args.only && occasion != "merge" => continue,
                     "second cut" if args.mapped => continue,
                     "merge" if !args.merge || sides == 1 => continue,
                     "flap" | "second cut" => {}
