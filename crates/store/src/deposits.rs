@@ -5,7 +5,8 @@
 //! owner *settles* that visit. To the owner, that is the moment of the write. A crash before it frees the slot.
 //!
 //! The visit's pages are as of an earlier moment. That is the same as a write now only if no record in
-//! between has read the version, or has made a block missing again. Any that may *forfeits* all deposits.
+//! between has read the version, so the visit is made again if one has. A record that may make a block
+//! missing again *forfeits* all deposits, and so does a disk that refuses space which it has reserved.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,7 +39,7 @@ pub(crate) struct Series {
     pub(crate) version: VersionId,
     /// Only a visit that has all before this position may take them.
     pub(crate) since: u64,
-    first: DepositId,
+    pub(crate) first: DepositId,
 }
 
 #[derive(Default)]
@@ -63,7 +64,7 @@ pub(crate) struct Deposits {
     /// For each of [`SLOT_FILES`], the blocks that no sync covers, and those that one is covering.
     unsynced: [[u64; 2]; 2],
     refused_syncs: u64,
-    /// The disk has lacked room. The log knows how to wait for that, so it takes all from now on.
+    /// The disk has lacked room. The log knows how to wait for that, so it takes all until the next start.
     pub(crate) is_refused: bool,
     /// The owner has yet to hear of it.
     pub(crate) were_forfeited: bool,
@@ -125,15 +126,10 @@ impl Deposits {
         if !had_room {
             self.refuse(space);
         }
-        let mut deposits = self.writing.remove(&id).expect("it ends once");
+        let deposits = self.writing.remove(&id).expect("it ends once");
         let file = SLOT_FILES.iter().position(|&it| it == deposits[0].slot.address().file);
         self.unsynced[file.expect("it is a slot")][0] += deposits.len() as u64;
-        if self.series.is_some_and(|it| id >= it.first) {
-            let doubles = deposits.iter().filter_map(|&it| self.waiting.insert(it.block, it));
-            deposits = doubles.collect();
-            self.count -= deposits.len() as u64;
-        }
-        give_back(deposits, space);
+        self.let_wait(id, deposits, space);
     }
 
     /// `index` is that of its file among [`SLOT_FILES`].
@@ -155,7 +151,7 @@ impl Deposits {
         let before = std::mem::replace(&mut self.refused_syncs, io.refused_syncs(&SLOT_FILES));
         let is_in_doubt =
             before != self.refused_syncs && !Rule::ForfeitAfterRefusedSync.is_broken();
-        if self.count > 0 && (is_in_doubt || space.is_tight()) {
+        if self.count > 0 && is_in_doubt {
             self.refuse(space);
         }
         for (index, [new, syncing]) in self.unsynced.iter_mut().enumerate() {
@@ -176,23 +172,48 @@ impl Deposits {
         self.due.filter(|_| !self.is_overdue)
     }
 
-    /// Before a record is applied.
-    pub(crate) fn hear(&mut self, record: &Record, contents: &Contents, space: &mut Space) {
-        let Some(Series { version, .. }) = self.series else { return };
-        let is_missing_some = |it| !contents.set(Set::Missing(it)).is_empty();
-        let disturbs = match *record {
-            Record::Branch(it) | Record::Excerpt { from: it, .. } => it == version,
-            Record::Switch(it) | Record::Drop(it) => it == version,
+    /// The record is about to be logged, before that position.
+    pub(crate) fn hear(
+        &mut self,
+        (record, logged): (&Record, u64),
+        contents: &Contents,
+        space: &mut Space,
+    ) {
+        let Some(Series { version, since, .. }) = &mut self.series else { return };
+        if let Record::Branch(from) | Record::Excerpt { from, .. } | Record::Share { from, .. } =
+            record
+            && from == version
+            && !Rule::EnterAgainWhatIsOvertaken.is_broken()
+        {
+            *since = logged;
+        }
+        let may_miss_others = match *record {
+            Record::Drop(it) => it == *version,
             Record::Share { from, to, .. } => {
-                from == version || (to == version && is_missing_some(from))
+                to == *version && !contents.set(Set::Missing(from)).is_empty()
             }
-            Record::Edit { set, .. } | Record::Combine { set, .. } => set == Set::Missing(version),
-            Record::Zero { .. } | Record::Note { .. } | Record::Append { .. } => false,
-            _ => true,
+            Record::Edit { set, .. } | Record::Combine { set, .. } => set == Set::Missing(*version),
+            Record::Clear => true,
+            _ => false,
         };
-        if disturbs && !Rule::ForfeitWhatIsOvertaken.is_broken() {
+        if may_miss_others {
             self.forfeit(space);
         }
+    }
+
+    /// For a visit, unless `id` has been forfeited.
+    pub(crate) fn let_wait(
+        &mut self,
+        id: DepositId,
+        mut deposits: Vec<Deposit>,
+        space: &mut Space,
+    ) {
+        if self.series.is_some_and(|it| id >= it.first) {
+            let doubles = deposits.iter().filter_map(|&it| self.waiting.insert(it.block, it));
+            deposits = doubles.collect();
+            self.count -= deposits.len() as u64;
+        }
+        give_back(deposits, space);
     }
 
     /// Those that are being written, or that a visit has, give their slots back when that ends.

@@ -20,7 +20,7 @@ pub(crate) enum Rule {
     /// A crash brings back what a deposit has displaced. So no other visit comes there until that one is vouched for.
     VisitOnlyWhatIsSettled,
     /// See [`deposits`](crate::deposits).
-    ForfeitWhatIsOvertaken,
+    EnterAgainWhatIsOvertaken,
     ForfeitAfterRefusedSync,
 }
 

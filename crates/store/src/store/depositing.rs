@@ -52,14 +52,14 @@ impl Store {
         Some((series.version, blocks))
     }
 
-    /// Says once that some deposits will never be settled. Their blocks are still missing.
-    pub fn take_forfeit(&mut self) -> bool {
-        std::mem::take(&mut self.deposits.were_forfeited)
+    /// Some deposits of this fetch will never be settled. Their blocks are still missing.
+    pub fn has_forfeited(&self) -> bool {
+        self.deposits.were_forfeited
     }
 
     /// The fetch is over, so what has yet to be settled never will be.
     pub fn end_deposits(&mut self) {
         self.deposits.forfeit(&mut self.space);
-        (self.deposits.is_refused, self.deposits.were_forfeited) = (false, false);
+        self.deposits.were_forfeited = false;
     }
 }

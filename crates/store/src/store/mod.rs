@@ -208,7 +208,7 @@ impl Store {
             record,
             Record::Zero { .. } | Record::Share { .. } | Record::Drop(_) | Record::Clear
         );
-        self.deposits.hear(&record, &self.contents, &mut self.space);
+        self.deposits.hear((&record, self.commits.end.block + 1), &self.contents, &mut self.space);
         self.change(&Change::Owners(record));
         self.owner_logged = self.commits.logged;
         if frees {

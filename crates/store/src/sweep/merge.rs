@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::block_set::Ascending;
 use crate::contents::bucket::Moment;
 use crate::contents::directory::Age;
 use crate::contents::rows::Row;
@@ -53,8 +52,8 @@ pub(super) struct Intake {
     pub(super) series: Series,
     /// Those of the slice that is being merged.
     pub(super) next: VecDeque<Deposit>,
-    pub(super) entered: Ascending,
-    pub(super) count: usize,
+    /// All so far, in order.
+    pub(super) all: Vec<Deposit>,
 }
 
 #[derive(Default)]
@@ -189,7 +188,6 @@ impl Merger {
         else {
             return;
         };
-        intake.entered.push(block);
         let index = self.views.iter().position(|it| it.0 == intake.series.version);
         let index = index.expect("the version is older than the visit's cut");
         let old = self.views[index].1.take();

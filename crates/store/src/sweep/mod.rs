@@ -28,6 +28,7 @@ use self::output::Output;
 use self::pace::{LEAST_DEPTH, MOST_DEPTH, Pace};
 use self::parts::Parts;
 use self::visit::{Ended, Stage, Visit};
+use super::block_set::Ascending;
 use super::contents::Contents;
 use super::contents::change::Change;
 use super::contents::directory::Segment;
@@ -233,12 +234,11 @@ impl Sweep {
             let segment = parts.contents.directory.segment_of(block);
             from = segment.blocks.end;
             if self.intakes() < MOST_VISITS - 1
-                && parts.deposits.are_due_in(&segment.blocks, parts.paging)
+                && (self.is_cramped || parts.deposits.are_due_in(&segment.blocks, parts.paging))
                 && self.begin(segment, parts).is_some()
             {
-                let (next, entered, count) = Default::default();
-                self.visit(VisitId(self.begun)).merger.intake =
-                    Some(Intake { series, next, entered, count });
+                let (next, all) = Default::default();
+                self.visit(VisitId(self.begun)).merger.intake = Some(Intake { series, next, all });
                 parts.deposits.visit_began();
             }
         }
@@ -253,10 +253,13 @@ impl Sweep {
         let is_it = |_: &_, it: &mut Visit| it.is_done && it.series() == Some(series);
         let (_, mut visit) = self.visits.extract_if(.., is_it).next()?;
         self.settled.push((visit.blocks.start..visit.next, logged));
-        let entered = visit.merger.intake.take()?.entered.finish();
+        let (slots, mut entered) = (visit.deposited(), Ascending::default());
+        visit.merger.intake.take()?.all.iter().for_each(|it| entered.push(it.block));
         // The next deposits call for the rest.
         visit.blocks.end = visit.next;
-        Some((self.end(visit), entered))
+        let mut ended = self.end(visit);
+        ended.swept.taken.add(&slots);
+        Some((ended, entered.finish()))
     }
 
     fn move_cursor(&mut self, parts: &mut Parts) {
@@ -365,8 +368,9 @@ impl Sweep {
                 (self.lacking_cells, self.has_chores) =
                     (self.lacking_cells.max(visit.cells_wanted()), true);
                 visit.abandon(parts.space);
-                if visit.series().is_some_and(|it| Some(it) == parts.deposits.series) {
+                if let Some(intake) = visit.merger.intake.take() {
                     parts.deposits.refuse(parts.space);
+                    parts.deposits.let_wait(intake.series.first, intake.all, parts.space);
                 }
                 return false;
             }
@@ -392,15 +396,14 @@ impl Sweep {
                 done = done.or(Some(id));
             }
         }
-        let visit = self.visits.remove(&done?)?;
-        let is_forfeited = visit.series().is_some();
-        let ended = self.end(visit);
-        if is_forfeited {
-            // As after a crash, the old pages stand, and a later visit does its work again.
-            parts.space.add(&ended.swept.taken);
-            self.hear(parts.commits.logged, true);
-        }
-        (!is_forfeited).then_some(ended)
+        let mut visit = self.visits.remove(&done?)?;
+        let (intake, ended) = (visit.merger.intake.take(), self.end(visit));
+        let Some(overtaken) = intake else { return Some(ended) };
+        // As after a crash, the old pages stand, and a later visit does its work again.
+        parts.deposits.let_wait(overtaken.series.first, overtaken.all, parts.space);
+        parts.space.add(&ended.swept.taken);
+        self.hear(parts.commits.logged, true);
+        None
     }
 
     fn end(&mut self, visit: Visit) -> Ended {

@@ -46,17 +46,17 @@ pub(super) struct Output {
 }
 
 impl Output {
-    /// It also syncs the files in which the visit has `taken` anything, for the sake of its deposits.
+    /// It also syncs the files in which it has `deposited` anything.
     pub(super) fn new(
         mut moves: Vec<Move>,
         cells: Vec<(Address, Vec<Bytes>)>,
-        taken: &Units,
+        deposited: &Units,
     ) -> Output {
         moves.sort_unstable_by_key(|it| it.to);
         let places = || moves.iter().map(|it| it.to).chain(cells.iter().map(|it| it.0));
         let files = File::PAGED
             .into_iter()
-            .filter(|&file| !taken[file].is_empty() || places().any(|it| it.file == file));
+            .filter(|&file| !deposited[file].is_empty() || places().any(|it| it.file == file));
         let (files, mut pieces) = (files.collect(), Vec::new());
         let mut add = |content| pieces.push(Piece { content, attempts: 0, reads: 0 });
         for first in (0..moves.len()).step_by(PIECE_BLOCKS) {

@@ -90,6 +90,13 @@ impl Visit {
         self.merger.intake.as_ref().map(|it| it.series)
     }
 
+    /// The slots of its deposits.
+    pub(super) fn deposited(&self) -> Units {
+        let (mut slots, all) = (Units::default(), self.merger.intake.iter().flat_map(|it| &it.all));
+        slots.add_slots(&mut all.map(|it| it.slot).collect());
+        slots
+    }
+
     pub(super) fn output(&self) -> Option<&Output> {
         if let Stage::Writing(writing) = &self.stage { Some(&writing.0) } else { None }
     }
@@ -144,8 +151,7 @@ impl Visit {
                 self.merger.intake.as_mut().filter(|it| Some(it.series) == deposits.series)
             {
                 intake.next = deposits.take(&mut blocks, contents, space).into();
-                intake.count += intake.next.len();
-                self.merger.taken.extend(intake.next.iter().map(|it| it.slot));
+                intake.all.extend(&intake.next);
                 deposited.extend(intake.next.iter().map(|it| it.block));
             }
             let touched = recent.touched(&blocks, &deposited);
@@ -181,7 +187,7 @@ impl Visit {
     fn has_merged_enough(&self, contents: &Contents, paging: &Paging) -> bool {
         let has_rows_left =
             self.old.iter().filter_map(|it| it.0.keys.last()).any(|it| it.end > self.next);
-        let deposits = self.merger.intake.as_ref().map_or(0, |it| it.count);
+        let deposits = self.merger.intake.as_ref().map_or(0, |it| it.all.len());
         // A fetch into an empty part of the map fills each cell, and waits for few of the log's blocks.
         let is_enough_for_now = self.merger.packer.pages.len() + 2
             >= contents.geometry().most_pages()
@@ -247,7 +253,7 @@ impl Visit {
             segments.push(segment);
             bodies.extend(pages.into_iter().map(|it| it.body));
         }
-        let output = Output::new(std::mem::take(&mut self.merger.moves), cells, &taken);
+        let output = Output::new(std::mem::take(&mut self.merger.moves), cells, &self.deposited());
         let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
         let ended = Ended { swept, old: self.old.drain(..).map(|it| it.0).collect(), bodies };
         self.stage = Stage::Writing(Box::new((output, ended)));

@@ -324,7 +324,7 @@ fn breaking_any_rule_of_the_paged_store_fails_the_model() {
         ] {
             scope.spawn(move || notice(rule, 0));
         }
-        for rule in [VisitOnlyWhatIsSettled, ForfeitWhatIsOvertaken, ForfeitAfterRefusedSync] {
+        for rule in [VisitOnlyWhatIsSettled, EnterAgainWhatIsOvertaken, ForfeitAfterRefusedSync] {
             scope.spawn(move || notice(rule, DEPOSIT_SEEDS));
         }
     });
