@@ -93,6 +93,14 @@ impl Chunk {
             && self.count(range.clone()) == range.len() as u64
     }
 
+    /// Any run of `step` blocks has one of these. `None` if it is so dense that they are slow to find.
+    pub(super) fn every_nth(&self, step: u32) -> Option<Vec<u32>> {
+        let step =
+            u64::from(step).checked_sub(self.added.len()).filter(|it| self.len < 128 * it)?;
+        let rank = |index: u64| u32::try_from(index * step).ok();
+        Some((0..).map_while(|index| self.base.select(rank(index)?)).collect())
+    }
+
     pub(super) fn last(&self) -> Option<u32> {
         self.base.iter().rfind(|&block| !self.removed.contains(block)).max(self.added.max())
     }

@@ -309,9 +309,14 @@ impl BlockSet {
                 solid.put(index, chunk.clone());
                 continue;
             }
-            let starts = (0..CHUNK_BLOCKS).step_by(PART_BLOCKS as usize);
-            let parts = starts.map(|it| index * CHUNK_BLOCKS + it);
-            let parts = parts.map(|start| start..start.saturating_add(PART_BLOCKS));
+            let starts = chunk.every_nth(PART_BLOCKS).unwrap_or_else(|| {
+                let all = (0..CHUNK_BLOCKS).step_by(PART_BLOCKS as usize);
+                all.map(|it| index * CHUNK_BLOCKS + it).collect()
+            });
+            let parts = starts
+                .into_iter()
+                .map(|it| it - it % PART_BLOCKS)
+                .map(|start| start..start.saturating_add(PART_BLOCKS));
             parts.filter(|it| chunk.has_all(it.clone())).for_each(|it| solid.insert_range(it));
         }
         solid
