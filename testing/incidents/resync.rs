@@ -58,6 +58,23 @@ fn resyncing(source: Side, blocks: u64) -> (Pair, Record) {
 }
 
 #[test]
+fn a_long_resync_goes_past_the_log_and_keeps_what_it_has_through_a_kill() {
+    let pair = depot().cuttable().start();
+    pair.separate();
+    let record = Record::written(&pair.a, 0..24_000);
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    pair.advance_resync(&pair.b);
+    pair.b.kill();
+    let log = std::fs::metadata(data_dir(&pair.b).join("log")).unwrap().len();
+    assert!(log < 8000 * BLOCK, "the log has grown to {log} bytes");
+    pair.b.start();
+    assert!(pair.b.count("missing_blocks") < 24_000);
+    pair.limit_resync(RESUME);
+    pair.assert_level(&record);
+}
+
+#[test]
 fn both_nodes_read_and_write_all_through_a_resync() {
     for source in Side::BOTH {
         let (pair, mut record) = resyncing(source, 20_000);

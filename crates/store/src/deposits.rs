@@ -188,7 +188,7 @@ impl Deposits {
             *since = logged;
         }
         let may_miss_others = match *record {
-            Record::Drop(it) => it == *version,
+            Record::Switch(it) | Record::Drop(it) => it == *version,
             Record::Share { from, to, .. } => {
                 to == *version && !contents.set(Set::Missing(from)).is_empty()
             }

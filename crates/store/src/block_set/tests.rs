@@ -180,4 +180,8 @@ fn the_solid_parts_of_a_set_are_the_middles_of_its_long_runs() {
     set.remove(2000);
     let solid = Vec::from_iter(set.solid_parts().ranges());
     assert_eq!(solid, [1024..1536, 2048..2 * CHUNK_BLOCKS + 512]);
+    let mut sparse = BlockSet::from_iter((0..CHUNK_BLOCKS).step_by(61));
+    sparse.insert_range(5120..5632);
+    (70_000..71_000).for_each(|block| sparse.insert(block));
+    assert_eq!(Vec::from_iter(sparse.solid_parts().ranges()), [5120..5632, 70_144..70_656]);
 }
