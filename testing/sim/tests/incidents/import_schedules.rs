@@ -243,6 +243,19 @@ impl Depot {
         Some(draft)
     }
 
+    fn finish(&mut self, side: Side, draft: u64) -> bool {
+        let image = Image { source: "image".into(), bytes: 0, identity: None, in_use: false };
+        self.command(side, Command::Draft(draft, DraftStep::Finish(image))).is_some()
+    }
+
+    /// Begins the first draft, with sevens in blocks 2 to 10.
+    fn send_in_advance(&mut self, side: Side) {
+        self.command(side, Command::BeginImport).unwrap();
+        let write = DraftStep::Write(vec![(2, vec![7; 9 * BLOCK_BYTES].into())]);
+        self.command(side, Command::Draft(1, write)).unwrap();
+        self.run_until(50, |_| false);
+    }
+
     fn import(&mut self, side: Side) {
         let mut old = self.read(side, Export::Volume);
         let (mut new, mut peers_sale, mut is_confirmed) = (old.clone(), None, false);
@@ -250,9 +263,8 @@ impl Depot {
         let draft = self.fill_draft(side, &mut new);
         if let Some(draft) = draft {
             peers_sale = (self.rng.u8(..6) == 0).then(|| self.sell(side.peer(), PEERS_BLOCK));
-            let image = Image { source: "image".into(), bytes: 0, identity: None, in_use: false };
-            is_confirmed =
-                self.command(side, Command::Draft(draft, DraftStep::Finish(image))).is_some();
+
+            is_confirmed = self.finish(side, draft);
             if is_confirmed && self.rng.u8(..3) == 0 {
                 self.rng.bool().then(|| self.cut());
                 let block = self.rng.usize(..PEERS_BLOCK);
@@ -322,12 +334,8 @@ fn an_import_that_the_peer_was_sent_in_advance_leaves_the_resync_nothing_to_send
     for side in Side::BOTH {
         let mut depot = Depot::new(0);
         depot.heal(side);
-        let image = Image { source: "image".into(), bytes: 0, identity: None, in_use: false };
-        depot.command(side, Command::BeginImport).unwrap();
-        let write = DraftStep::Write(vec![(2, vec![7; 9 * BLOCK_BYTES].into())]);
-        depot.command(side, Command::Draft(1, write)).unwrap();
-        depot.run_until(50, |_| false);
-        depot.command(side, Command::Draft(1, DraftStep::Finish(image))).unwrap();
+        depot.send_in_advance(side);
+        assert!(depot.finish(side, 1));
         depot.heal(side);
         assert_eq!(
             depot.read(side.peer(), Export::Volume)[1..12],
@@ -335,4 +343,18 @@ fn an_import_that_the_peer_was_sent_in_advance_leaves_the_resync_nothing_to_send
         );
         assert_eq!(depot.nodes[side].status().counters.resync_bytes_sent_total, 0);
     }
+}
+
+#[test]
+fn what_was_sent_in_advance_is_not_used_once_the_peers_volume_has_changed() {
+    let mut depot = Depot::new(0);
+    depot.heal(Side::A);
+    depot.sell(Side::A, 20);
+    depot.send_in_advance(Side::A);
+    let (offset, data) = (offset_of(20), vec![0; BLOCK_BYTES].into());
+    depot.ask(Side::B, Request::Write { offset, data }).unwrap();
+    depot.command(Side::A, Command::Draft(1, DraftStep::Zero((20..21).into()))).unwrap();
+    assert!(depot.finish(Side::A, 1));
+    depot.heal(Side::A);
+    assert_eq!(depot.read(Side::B, Export::Volume)[20], 0);
 }

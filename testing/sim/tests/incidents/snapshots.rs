@@ -167,6 +167,18 @@ fn a_snapshot_that_has_half_arrived_is_read_through_the_peer_and_goes_with_that_
     );
 }
 
+#[test]
+fn a_snapshot_is_whole_only_once_its_last_block_has_arrived() {
+    let mut pair = filled_pair(5);
+    pair.separate();
+    let (id, then) = (take(&mut pair, A, "mon"), volume(&mut pair, A));
+    pair.write(A, 3);
+    pair.heal_link();
+    pair.until(|world| world.node(B).unwrap().snapshots().iter().any(|it| it.complete));
+    pair.separate();
+    assert_eq!(image(&mut pair, B, Export::Copy(id)), then);
+}
+
 /// Of 300 blocks, a divergence copy keeps 100, and three snapshots a different 100 each.
 fn with_a_copy_and_three_snapshots(reserve_blocks: Option<u32>) -> (Pair, CopyId, [CopyId; 3]) {
     let mut pair = filled_with(Setup { reserve_blocks, ..Setup::new(6, Layout::dense(300)) });
