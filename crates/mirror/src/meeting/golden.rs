@@ -1,6 +1,7 @@
 //! The hello of protocol 17, byte for byte.
 
 use super::copies::CopiesPart;
+use super::generations::{Digest, SpanNumber};
 use super::hello::Hello;
 use super::hold::HoldPart;
 use super::identity::IdentityPart;
@@ -39,6 +40,7 @@ fn hello() -> Hello {
             replica_is_whole: false,
             used_blocks: 37,
             replicas_base: Some(tip(5)),
+            spans: [(SpanNumber(7), Digest { hash: [8; 16].into(), is_in_hello: true })].into(),
         },
         memo: MemoPart {
             number: 33,

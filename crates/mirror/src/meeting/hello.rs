@@ -5,6 +5,7 @@
 use minicbor::{Decode, Encode};
 
 use super::copies::CopiesPart;
+use super::generations::Spans;
 use super::hold::HoldPart;
 use super::identity::IdentityPart;
 use super::machine::MachinePart;
@@ -40,7 +41,12 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    pub(crate) fn new(versions: &mut Versions, hold: &Hold, disk: DiskState) -> Hello {
+    pub(crate) fn new(
+        versions: &mut Versions,
+        hold: &Hold,
+        disk: DiskState,
+        spans: &Spans,
+    ) -> Hello {
         Hello {
             // First, since it notes what has been told.
             reuse: ReusePart::new(versions),
@@ -48,7 +54,7 @@ impl Hello {
             identity: IdentityPart::new(versions),
             machine: MachinePart::new(versions),
             hold: HoldPart::new(versions, hold),
-            volume: VolumePart::new(versions),
+            volume: VolumePart::new(versions, spans),
             memo: MemoPart::new(versions),
             retries: RetriesPart::new(versions),
             copies: CopiesPart::new(versions),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinvol_history::WriteNumber;
 use twinvol_store::Ticket;
 
+use super::generations::{Spans, has_news};
 use super::hello::Hello;
 use super::met::{Met, Outcome};
 use super::settling::{Hellos, compare_writes};
@@ -16,15 +17,19 @@ use crate::out::Out;
 use crate::verdict::{FollowersHold, Verdict, followers_hold, judge};
 use crate::versions::{MAX_QUESTIONS, Versions, blocks_in};
 use crate::wire::{
-    Claim, DiskState, Disowned, Greeting, Message, Program, ResyncLimit, Standing, from_tagged,
-    require, to_tagged,
+    Claim, DiskState, Disowned, Generations, Greeting, Message, Program, ResyncLimit, Standing,
+    from_tagged, require, to_tagged,
 };
 
-/// A hello with a full history has some 300 kB. The nodes must meet over a link that carries this much.
+/// A full history has some 300 kB, and an empty node needs it all. The nodes must meet over a link that carries this much.
 const SLOWEST_BYTES_PER_SECOND: u64 = 4000;
 
 pub(crate) struct Meeting {
     ours: Hello,
+    /// Until they have been compared with the peer's.
+    spans: Option<Spans>,
+    /// The peer has yet to send those of its spans that differ.
+    awaits_generations: bool,
     /// The peer settles by our hello, so that waits for this commit.
     hello_at: Option<Ticket>,
     theirs: Option<Hello>,
@@ -46,11 +51,19 @@ pub(crate) struct Meeting {
 }
 
 impl Meeting {
-    pub(crate) fn new(versions: &Versions, ours: Hello, was_down: bool, now: Duration) -> Meeting {
+    pub(crate) fn new(
+        versions: &Versions,
+        ours: Hello,
+        spans: Spans,
+        was_down: bool,
+        now: Duration,
+    ) -> Meeting {
         let hello_at =
             Some(if ours.disk == DiskState::Out { Ticket::default() } else { versions.ticket() });
         Meeting {
             ours,
+            spans: Some(spans),
+            awaits_generations: false,
             hello_at,
             theirs: None,
             has_answered: false,
@@ -98,6 +111,12 @@ impl Meeting {
                 self.theirs = out.protocol().map(|_| from_tagged(&greeting.hello)).transpose()?;
                 self.poll(versions, out, hold, resync_limit)
             }
+            (Message::Generations(Generations { generations }), ..) if self.awaits_generations => {
+                let theirs = self.theirs.as_mut().expect("its digests have been compared");
+                theirs.volume.generations.extend(generations);
+                self.awaits_generations = false;
+                self.poll(versions, out, hold, resync_limit)
+            }
             (Message::Disowned(Disowned { writes }), Some(_), None) if self.disowned.is_none() => {
                 require(writes.len() <= MAX_QUESTIONS)?;
                 self.disowned = Some(writes);
@@ -137,7 +156,7 @@ impl Meeting {
                 None => Ok(None),
             };
         }
-        let (None, Some(theirs)) = (self.hello_at, &self.theirs) else {
+        let (None, Some(theirs)) = (self.hello_at, &mut self.theirs) else {
             // The peer must have our greeting too, to say what is wrong.
             let is_foreign = self.hello_at.is_none() && out.peer.is_some();
             return Ok(is_foreign.then_some(Outcome::Strangers(Rule::OtherProtocol)));
@@ -156,12 +175,21 @@ impl Meeting {
             Ordering::Equal if self.has_answered => {}
             Ordering::Equal => theirs.identity.sizes.iter().for_each(|it| versions.learn_sizes(it)),
         }
+        if let Some(spans) = self.spans.take() {
+            let [shared, generations] = spans.compare(&theirs.volume.spans);
+            theirs.volume.generations.extend(shared);
+            self.awaits_generations = has_news(&theirs.volume.spans, &self.ours.volume.spans);
+            if !generations.is_empty() {
+                out.send(Lane::Control, Generations { generations });
+            }
+        }
         if !std::mem::replace(&mut self.has_answered, true)
             && let Some(questions) = theirs.reuse.open_questions(&self.ours.reuse)?
         {
             out.send(Lane::Control, Disowned { writes: versions.disowned(questions) });
         }
         let disowned = match &self.disowned {
+            _ if self.awaits_generations => return Ok(None),
             Some(writes) => writes,
             None if self.ours.reuse.open_questions(&theirs.reuse)?.is_some() => return Ok(None),
             None => self.disowned.insert(Vec::new()),

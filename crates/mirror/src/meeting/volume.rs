@@ -3,6 +3,7 @@
 use minicbor::{Decode, Encode};
 use twinvol_history::Tip;
 
+use super::generations::{Digests, Spans};
 use crate::api::LinkLoss;
 use crate::versions::Versions;
 use crate::wire::twins::Generation;
@@ -10,7 +11,8 @@ use crate::wire::twins::Generation;
 #[derive(Debug, Encode, Decode)]
 #[cbor(map)]
 pub(super) struct VolumePart {
-    #[n(0)]
+    /// The ends of its history. The receiver adds the rest, by the `spans`. Tag 0 had all of it.
+    #[n(7)]
     pub(super) generations: Vec<Generation>,
     #[n(1)]
     pub(super) tip: Tip,
@@ -24,12 +26,15 @@ pub(super) struct VolumePart {
     /// See [`Versions::base_of_replicas_marks`].
     #[n(5)]
     pub(super) replicas_base: Option<Tip>,
+    #[n(6)]
+    pub(super) spans: Digests,
 }
 
 impl VolumePart {
-    pub(super) fn new(versions: &Versions) -> VolumePart {
+    pub(super) fn new(versions: &Versions, spans: &Spans) -> VolumePart {
         VolumePart {
-            generations: versions.history().generations().map(Into::into).collect(),
+            generations: spans.ends(),
+            spans: spans.digests(),
             tip: versions.tip().clone(),
             replica: versions.replica_tip().cloned(),
             replica_is_whole: versions.replica_is_whole(),

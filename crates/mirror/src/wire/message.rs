@@ -106,6 +106,7 @@ families! {
     #[serde(with = "tagged")] Settled(Box<super::settlements::Settled>): one,
     #[serde(with = "tagged")] Growth(super::growth::GrowthMessage): several,
     Advance(super::advance::AdvanceMessage): several,
+    #[serde(with = "tagged")] Generations(super::standing::Generations): one,
 }
 
 impl Program {

@@ -124,3 +124,11 @@ pub(crate) struct Disowned {
     #[n(0)]
     pub(crate) writes: Vec<WriteNumber>,
 }
+
+/// The spans of a long history that the two hellos show to differ. It comes before the standing.
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Generations {
+    #[n(0)]
+    pub(crate) generations: Vec<super::twins::Generation>,
+}

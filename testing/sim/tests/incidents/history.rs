@@ -366,7 +366,7 @@ fn the_nodes_still_meet_when_a_generation_has_taken_over_very_many_parents() {
     assert_eq!((volume(&mut pair, B), image(&mut pair, A, Export::Copy(copy))), (a, b));
 }
 
-/// A hello carries the whole history, and here takes longer than a peer may stay stuck.
+/// The peer needs the whole history, which here takes longer than a peer may stay stuck.
 #[test]
 fn a_long_history_does_not_keep_the_nodes_from_meeting_over_a_narrow_link() {
     for emptied in [false, true] {

@@ -60,7 +60,7 @@ fn a_node_levels_with_a_later_release_that_has_more_fields_messages_and_protocol
             field(greeting, &[0, 2]).as_array_mut().unwrap().push(7.into());
             *field(greeting, &[0, 3]) = cbor!({ 0 => 99, 1 => 99 }).unwrap();
             edit_hello(greeting, |hello| {
-                let generations = field(hello, &[4, 0]).as_array_mut().unwrap();
+                let generations = field(hello, &[4, 7]).as_array_mut().unwrap();
                 let newest = generations.last_mut().unwrap().as_array_mut().unwrap();
                 newest.resize(20, Value::Null);
                 newest.push("new".into());
