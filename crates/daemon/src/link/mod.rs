@@ -192,7 +192,7 @@ impl Link {
             && let Some(connection) = live.in_use()
         {
             let door = self.rendezvous.diallers().find_map(|it| it.door_of(connection.address));
-            if self.blip.is_over(connection.stream.socket(), door) {
+            if self.blip.is_over(now, self.periods, connection.stream.socket(), door) {
                 deliver(Event::Heard(id));
             }
         }
@@ -232,6 +232,7 @@ impl Link {
 
     pub(crate) fn reset(&mut self, now: Duration, id: LinkId) {
         let Some(mut live) = self.live.take_if(|live| live.id == id) else { return };
+        self.blip = Blip::default();
         // A goodbye spares the peer a wait, unless it is lost.
         live.send(&mut self.staging, |outbox, staging| outbox.take_control(staging, WRITE_BYTES));
         live.in_use().and_then(|connection| self.deliveries.look(connection, None));
