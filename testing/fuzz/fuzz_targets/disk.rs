@@ -2,7 +2,7 @@
 //! offline, and then runs and meets its peer.
 #![no_main]
 
-use twinvol_fuzz::{Action, Damage, Edit, Pair, Scene};
+use twinvol_fuzz::{Action, Damage, Edit, Pair, Scene, Settings};
 use twinvol_mirror::{Export, Offline};
 
 const MAX_ACTIONS: usize = 12;
@@ -12,13 +12,14 @@ type ForgedMemo = Option<(Scene, Edit)>;
 
 libfuzzer_sys::fuzz_target!(|input: (
     Scene,
+    Settings,
     bool,
     Damage,
     ForgedMemo,
     Vec<Damage>,
     Vec<Action>
 )| {
-    let (scene, second, damage, memo, more, actions) = input;
+    let (scene, settings, second, damage, memo, more, actions) = input;
     let mut disks = scene.disks();
     let disk = &mut disks[usize::from(second)];
     disk.suffer(damage, more);
@@ -36,7 +37,7 @@ libfuzzer_sys::fuzz_target!(|input: (
         _ = offline.read_all(disk, export, &mut |_, _| Ok(()));
     }
 
-    let Ok(mut pair) = Pair::open(disks, 2, false) else { return };
+    let Ok(mut pair) = Pair::open(disks, 2, settings) else { return };
     // A damaged store may be refused at any later start too, which `Restart` would not forgive.
     let actions = actions.into_iter().filter(|action| !matches!(action, Action::Restart(_)));
     actions.take(MAX_ACTIONS).for_each(|action| pair.act(action));
@@ -46,5 +47,5 @@ libfuzzer_sys::fuzz_target!(|input: (
         pair.act(Action::Write { on: second, block, blocks: 3, aligned: false });
     }
     pair.run_briefly();
-    _ = Pair::open(pair.disks, 3, false);
+    _ = Pair::open(pair.disks, 3, settings);
 });

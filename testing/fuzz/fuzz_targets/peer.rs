@@ -2,13 +2,13 @@
 //! doubled, replayed and made up, in every phase.
 #![no_main]
 
-use twinvol_fuzz::{Action, Pair, Scene, Trap};
+use twinvol_fuzz::{Action, Pair, Scene, Settings, Trap};
 
 const MAX_ACTIONS: usize = 24;
 
-libfuzzer_sys::fuzz_target!(|input: (Scene, bool, bool, Trap, Vec<Action>)| {
-    let (scene, auto_merge, meet_first, trap, actions) = input;
-    let mut pair = Pair::open(scene.disks(), 2, auto_merge).unwrap();
+libfuzzer_sys::fuzz_target!(|input: (Scene, Settings, bool, Trap, Vec<Action>)| {
+    let (scene, settings, meet_first, trap, actions) = input;
+    let mut pair = Pair::open(scene.disks(), 2, settings).unwrap();
     pair.act(Action::Connect);
     if meet_first {
         pair.act(Action::Settle);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use twinvol_mirror::{Client, Command, CopyId, Export, LosersClients, Request, Resolution, Whose};
+use twinvol_mirror::{
+    Client, Command, CopyId, Delivery, Export, LosersClients, Request, Resolution, Whose,
+};
 use twinvol_store::disk::DiskError;
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
@@ -102,6 +104,13 @@ pub enum Action {
     },
     Unfence(bool),
     Withdraw(bool),
+    /// What the node's kernel says of the link.
+    Delivery {
+        on: bool,
+        has_arrived: bool,
+        lost_packets: u8,
+        acknowledged_bytes: u16,
+    },
 }
 
 /// Sixteen at each end of the volume.
@@ -203,6 +212,17 @@ impl Pair {
             }
             Action::Unfence(on) => self.command(on.into(), Command::Unfence),
             Action::Withdraw(on) => self.command(on.into(), Command::Withdraw),
+            Action::Delivery { on, has_arrived, lost_packets, acknowledged_bytes } => {
+                let (lost_packets, acknowledged_bytes) =
+                    (lost_packets.into(), acknowledged_bytes.into());
+                let delivery = Delivery {
+                    has_arrived,
+                    lost_packets,
+                    acknowledged_bytes,
+                    ..Delivery::default()
+                };
+                self.report_delivery(on.into(), delivery);
+            }
             Action::Freeze(on) => self.command(on.into(), Command::Freeze),
             Action::PauseResync(paused) => {
                 self.command(0, Command::LimitResync { bytes_per_second: paused.then_some(0) });

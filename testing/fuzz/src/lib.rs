@@ -14,7 +14,7 @@ pub use action::Action;
 pub use damage::Damage;
 pub use disk::MemoryDisk;
 pub use edit::Edit;
-pub use pair::{Pair, Trap};
+pub use pair::{Pair, Settings, Trap};
 pub use scene::Scene;
 
 /// libFuzzer's own limit on allocations needs a sanitizer, and its limit on resident memory misses

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol_admin::report::{AuditReport, Damage, summary};
 use twinvol_mirror::{
-    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node,
-    OpenError, Opened, Request, Resolution,
+    Answer, Client, Command, Config, Delivery, Effect, Entropy, Event, Identity, LosersClients,
+    Node, OpenError, Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -21,7 +21,7 @@ pub(crate) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
 /// Far more than any honest work on this volume needs without the clock moving.
 const MAX_TURNS: usize = 5000;
 /// At least as many as the link has. A message begins with the number of its kind.
-const MESSAGE_KINDS: u8 = 22;
+const MESSAGE_KINDS: u8 = 30;
 
 /// Lies in wait for a message.
 #[derive(arbitrary::Arbitrary, Clone, Debug)]
@@ -35,7 +35,23 @@ pub struct Trap {
     more_edits: Vec<Edit>,
 }
 
+/// What an operator may have set.
+#[derive(arbitrary::Arbitrary, Clone, Copy, Debug, Default)]
+pub struct Settings {
+    pub(crate) auto_merge: bool,
+    /// With `patience = "0s"`, so that messages can wait in the link while time passes.
+    pub(crate) waits: bool,
+}
+
+impl Settings {
+    fn config(self) -> Config {
+        let patience = if self.waits { Duration::ZERO } else { config().patience };
+        Config { auto_merge: self.auto_merge, patience, ..config() }
+    }
+}
+
 pub struct Pair {
+    settings: Settings,
     pub disks: [MemoryDisk; 2],
     pub(crate) nodes: [Node; 2],
     pub(crate) traps: Vec<Trap>,
@@ -63,15 +79,7 @@ fn entropy(seed: u64) -> Entropy {
 
 fn config() -> Config {
     let peer_search = Duration::from_millis(100);
-    // Messages wait in the link while time passes.
-    let patience = Duration::ZERO;
-    Config {
-        peer_search,
-        patience,
-        resync_batch_blocks: 2,
-        store: Tuning::tiny(),
-        ..Config::default()
-    }
+    Config { peer_search, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::default() }
 }
 
 pub(crate) fn new_disk(side: usize, seed: u64) -> MemoryDisk {
@@ -84,9 +92,13 @@ pub(crate) fn new_disk(side: usize, seed: u64) -> MemoryDisk {
 
 impl Pair {
     /// `seed` must differ from those with which these disks have run before.
-    pub fn open(mut disks: [MemoryDisk; 2], seed: u32, merge: bool) -> Result<Pair, OpenError> {
+    pub fn open(
+        mut disks: [MemoryDisk; 2],
+        seed: u32,
+        settings: Settings,
+    ) -> Result<Pair, OpenError> {
         let numbers = u64::from(seed) << 32;
-        let config = || Config { auto_merge: merge, ..config() };
+        let config = || settings.config();
         let memos = disks.each_ref().map(|disk| disk.memo.clone());
         let first = Node::open(&mut disks[0], config(), memos[0].as_deref(), entropy(numbers + 1))?;
         let nodes = [
@@ -95,7 +107,18 @@ impl Pair {
         ];
         let (traps, heard, in_flight) = Default::default();
         let (now, numbers, clients) = (Duration::ZERO, numbers + 2, [0; 2]);
-        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients })
+        Ok(Pair {
+            settings,
+            disks,
+            nodes,
+            traps,
+            heard,
+            now,
+            link: None,
+            in_flight,
+            numbers,
+            clients,
+        })
     }
 
     pub(crate) fn number(&mut self) -> u64 {
@@ -108,8 +131,9 @@ impl Pair {
         self.cut();
         self.disks[side].error = None;
         let (entropy, memo) = (entropy(self.number()), self.disks[side].memo.clone());
-        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo.as_deref(), entropy)
-            .expect("it reopens");
+        self.nodes[side] =
+            Node::open(&mut self.disks[side], self.settings.config(), memo.as_deref(), entropy)
+                .expect("it reopens");
     }
 
     pub(crate) fn attach(&mut self, side: usize, empty: bool) {
@@ -175,6 +199,12 @@ impl Pair {
     pub(crate) fn receive(&mut self, side: usize, bytes: Bytes) {
         if let Some(link) = self.link {
             self.tell(side, Event::Message { link, bytes });
+        }
+    }
+
+    pub(crate) fn report_delivery(&mut self, side: usize, delivery: Delivery) {
+        if self.link.is_some() {
+            self.tell(side, Event::Delivery(delivery));
         }
     }
 

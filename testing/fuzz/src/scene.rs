@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use twinvol_mirror::State;
 
 use crate::pair::new_disk;
-use crate::{Action, MemoryDisk, Pair};
+use crate::{Action, MemoryDisk, Pair, Settings};
 
 #[derive(arbitrary::Arbitrary, Clone, Copy, Debug)]
 pub enum Scene {
@@ -55,7 +55,8 @@ fn expect(pair: &Pair, state: State) -> [MemoryDisk; 2] {
 
 fn play() -> [[MemoryDisk; 2]; 13] {
     let new = [new_disk(0, 1), new_disk(1, 2)];
-    let mut pair = Pair::open(new.clone(), 1, false).unwrap();
+    let mut pair =
+        Pair::open(new.clone(), 1, Settings { waits: true, ..Settings::default() }).unwrap();
     pair.run_briefly();
     write(&mut pair, false, (0..30).chain(0..30).step_by(2));
     let level = expect(&pair, State::Connected);
