@@ -46,6 +46,7 @@ impl Deliveries {
         let answered = self.knocker.look(tcp, has_arrived, door);
         let lost_packets = answered.unwrap_or(tcp).lost_packets.saturating_sub(first.lost_packets);
         self.latest = Delivery {
+            has_gap: has_gap(self.latest.has_gap, last, tcp),
             has_arrived: has_arrived || answered.is_some(),
             lost_packets: self.earlier.lost_packets + lost_packets,
             acknowledged_bytes: self.earlier.acknowledged_bytes + arrived_bytes
@@ -54,6 +55,11 @@ impl Deliveries {
         };
         Some(self.latest)
     }
+}
+
+/// A gap lasts until the bytes that have come in order grow again.
+fn has_gap(had_gap: bool, last: TcpInfo, tcp: TcpInfo) -> bool {
+    tcp.received_bytes == last.received_bytes && (had_gap || tcp.early_packets > last.early_packets)
 }
 
 /// The peer's kernel takes all that comes, and its process reads nothing. It then acknowledges only by
@@ -65,6 +71,19 @@ fn is_filling_up(last: TcpInfo, tcp: TcpInfo) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gap_lasts_until_it_is_filled_and_packets_that_only_changed_places_are_none() {
+        let tcp = |received_bytes, early_packets| TcpInfo {
+            received_bytes,
+            early_packets,
+            ..TcpInfo::default()
+        };
+        assert!(has_gap(false, tcp(100, 0), tcp(100, 1)));
+        assert!(has_gap(true, tcp(100, 1), tcp(100, 1)));
+        assert!(!has_gap(true, tcp(100, 1), tcp(300, 1)));
+        assert!(!has_gap(false, tcp(100, 0), tcp(300, 1)));
+    }
 
     #[test]
     fn a_peer_that_does_not_read_is_told_from_a_narrow_link() {

@@ -27,6 +27,8 @@ pub(crate) struct Carriage {
     /// The packets that count as lost, and the kernel's number at the last arrival. It takes one back
     /// on hearing that it was sent again for nothing, so only what two arrivals agree on counts.
     lost_packets: [u64; 2],
+    /// Since when the peer's bytes have waited behind a gap.
+    gap_since: Option<Duration>,
     /// Until when each of the latest losses counts, the oldest first.
     losses: [Duration; LOSSES],
     /// Some of the awaited bytes have come late, and ahead of the rest. A kernel that has merely put
@@ -51,7 +53,8 @@ impl Carriage {
     }
 
     pub(crate) fn note(&mut self, now: Duration, delivery: Delivery) {
-        let Delivery { has_arrived, lost_packets, acknowledged_bytes, round_trip } = delivery;
+        let Delivery { has_arrived, has_gap, lost_packets, acknowledged_bytes, round_trip } =
+            delivery;
         let last_look = std::mem::replace(&mut self.looked_at, now);
         if now > last_look + LONGEST_GAP {
             (self.awaited_since, self.is_trickling, self.was_trickling) = (now, false, false);
@@ -64,6 +67,11 @@ impl Carriage {
         (self.acknowledged_bytes, self.round_trip) = (Some(before + bytes), round_trip);
         self.news.bytes += bytes;
         self.news.has_arrived |= has_arrived;
+        self.gap_since = has_gap.then(|| self.gap_since.unwrap_or(now));
+        // Packets that have only changed places fill it sooner.
+        if self.gap_since.is_some_and(|since| (last_look..now).contains(&(since + LATE_AFTER))) {
+            self.count_loss(now);
+        }
         if !has_arrived {
             let is_late = last_look > self.awaited_since + LATE_AFTER + 2 * round_trip;
             return self.is_trickling |= bytes > 0 && is_late;
@@ -73,9 +81,17 @@ impl Carriage {
         let [counted, last] = self.lost_packets;
         self.lost_packets = [counted.max(last.min(lost_packets)), lost_packets];
         if self.lost_packets[0] > counted {
-            self.losses[0] = now + LOSSES_COUNT_FOR;
-            self.losses.rotate_left(1);
+            self.count_loss(now);
         }
+    }
+
+    fn count_loss(&mut self, now: Duration) {
+        self.losses[0] = now + LOSSES_COUNT_FOR;
+        self.losses.rotate_left(1);
+    }
+
+    pub(super) fn has_gap(&self) -> bool {
+        self.gap_since.is_some()
     }
 
     pub(super) fn take_news(&mut self) -> Carried {
@@ -83,7 +99,7 @@ impl Carriage {
     }
 
     /// The shortest, so that a queue does not pass for distance.
-    pub(super) fn round_trip(&self) -> Duration {
+    pub(crate) fn round_trip(&self) -> Duration {
         self.round_trip
     }
 

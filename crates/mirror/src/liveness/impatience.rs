@@ -17,16 +17,26 @@ use super::pace::Pace;
 use super::patience::{FAIR_BYTES_PER_SECOND, head_start, rounds};
 use super::periods::Periods;
 use super::relapses::Relapses;
+use super::width::WIDE_BYTES;
 use crate::api::Hindrance;
 use crate::writes::Progress;
 
-/// Each limit is longer by so many.
+/// Each limit is longer by so many of the shortest.
 const ROUND_TRIPS: u32 = 4;
+/// A longer round trip than this leaves the site, and passes other people's queues. So the rest of it
+/// counts this many times more.
+const WITHIN_SITE: Duration = Duration::from_millis(1);
+const DISTANT_ROUND_TRIPS: u32 = 12;
 /// What has lately happened to this node may happen to its peer. So that may be this many times as
 /// late as a commit or a turn has been here,
 const PEERS_HICCUP: u32 = 5;
 /// and its kernel this many times as late as a turn.
 const KERNELS_HICCUP: u32 = 2;
+/// Where both disks are slow, the peer may be this many times as late as it usually is.
+const SLOW_PEERS_HICCUP: u32 = 20;
+/// It counts as usual only up to so many of this node's commits, or a peer that limps would set its own limit.
+const USUAL_COMMITS: u32 = 3;
+const USUAL_OVER_ANSWERS: u32 = 16;
 const HICCUPS_HALVE_IN: Duration = Duration::from_secs(2);
 /// A peer that answers no ping is waiting for a core. Only this part of that time is added up.
 const UNHEARD_PART: u32 = 4;
@@ -36,12 +46,17 @@ pub(crate) struct Impatience {
     debts: Debts,
     limits: Limits,
     was_waiting: bool,
+    was_running_out: bool,
     looked_at: Duration,
     received_bytes: u64,
     /// Until then, a new link's first deliveries do not make up for the loss of the last.
     is_broken_until: Duration,
     commits: Hiccups,
     turns: Hiccups,
+    /// Until then its own hiccups come of the backlog with which it left.
+    catches_up_until: Duration,
+    /// How much later than this node's disk the peer has a write.
+    usual_delay: Option<Duration>,
     pace: Pace,
     relapses: Relapses,
 }
@@ -82,6 +97,8 @@ pub(crate) struct Turn {
     pub(crate) last_heard: Duration,
     pub(crate) has_link: bool,
     pub(crate) is_mirroring: bool,
+    /// The node has filled the link itself, to measure it, and asks no more of it than that trial does.
+    pub(crate) has_ballast: bool,
 }
 
 impl Hiccups {
@@ -135,7 +152,7 @@ impl Impatience {
         let is_over = blames_link || *peer.max(peer_in_all) >= limits.peer + head_start(waiting);
         is_over.then(|| match () {
             _ if !turn.has_link => Hindrance::Cut,
-            _ if carriage.is_lossy(now) => Hindrance::LossyLink,
+            _ if carriage.is_lossy(now) || carriage.has_gap() => Hindrance::LossyLink,
             _ if carriage.is_full() => Hindrance::NarrowLink,
             _ if !blames_link => Hindrance::SlowPeer,
             _ if self.relapses.has_just_rested() => Hindrance::NarrowLink,
@@ -144,15 +161,27 @@ impl Impatience {
     }
 
     fn set_limits(&mut self, turn: &Turn, periods: Periods, overslept: Duration, trip: Duration) {
-        let late_turn = self.turns.note(turn.now, overslept);
-        let late_commit = self.commits.note(turn.now, turn.commit_time);
+        let counts = u32::from(turn.now >= self.catches_up_until);
+        let late_turn = self.turns.note(turn.now, overslept * counts);
+        let late_commit = self.commits.note(turn.now, turn.commit_time * counts);
         let for_kernel = (late_turn * KERNELS_HICCUP).min(periods.for_peer());
-        let for_peer = late_turn.max(late_commit) * PEERS_HICCUP;
+        let for_peer = (late_turn.max(late_commit) * PEERS_HICCUP)
+            .max(self.usual_delay(turn) * SLOW_PEERS_HICCUP);
+        let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
         self.limits = Limits {
-            link: periods.for_link().max(for_kernel) + trip * ROUND_TRIPS,
-            peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer)
-                + trip * ROUND_TRIPS,
+            link: periods.for_link().max(for_kernel) + distance,
+            peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer) + distance,
         };
+    }
+
+    fn usual_delay(&mut self, turn: &Turn) -> Duration {
+        let most = turn.commit_time * USUAL_COMMITS;
+        if turn.is_mirroring && turn.writes.answered > 0 {
+            let delay = turn.writes.took.saturating_sub(turn.commit_time).min(most);
+            let earlier = self.usual_delay.unwrap_or(most) * (USUAL_OVER_ANSWERS - 1);
+            self.usual_delay = Some((earlier + delay) / USUAL_OVER_ANSWERS);
+        }
+        self.usual_delay.unwrap_or(most)
     }
 
     fn settle(
@@ -170,7 +199,8 @@ impl Impatience {
             self.is_broken_until = now + self.limits.link;
         }
         let fair_rate = self.pace.fair_rate();
-        let fair_time = |bytes| time_for(bytes, fair_rate.max(FAIR_BYTES_PER_SECOND));
+        let least_rate = if turn.has_ballast { WIDE_BYTES as f64 } else { FAIR_BYTES_PER_SECOND };
+        let fair_time = |bytes| time_for(bytes, fair_rate.max(least_rate));
         let after = |debt: Duration, grows: bool, by, paid| match grows {
             true => (debt + by).saturating_sub(paid),
             false => debt.saturating_sub(paid + by),
@@ -184,6 +214,7 @@ impl Impatience {
         // On a lossy link, the peer's answers may be what waits for TCP's timer.
         let is_strained = carriage.is_full()
             || (is_unheard && carriage.is_lossy(now))
+            || carriage.has_gap()
             || carriage.is_losing(now, 2 * self.limits.link);
         debts.link = match carried.has_arrived && !is_strained && now >= self.is_broken_until {
             true => Duration::ZERO,
@@ -208,6 +239,7 @@ impl Impatience {
 
     pub(crate) fn leave(&mut self, now: Duration, cause: Hindrance) {
         self.relapses.add(now, cause);
+        self.catches_up_until = now + self.debts.peer;
         self.start_afresh();
     }
 
@@ -216,6 +248,12 @@ impl Impatience {
         let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
         (limits.link.saturating_sub(*link.max(link_in_all)))
             .min(limits.peer.saturating_sub(*peer.max(peer_in_all)))
+    }
+
+    /// True once each time that half of its patience with the link is all that is left.
+    pub(crate) fn begins_to_run_out(&mut self) -> bool {
+        let runs_out = self.was_waiting && self.left() <= self.limits.link / 2;
+        !std::mem::replace(&mut self.was_running_out, runs_out) && runs_out
     }
 
     pub(crate) fn link_is_behind(&self) -> bool {

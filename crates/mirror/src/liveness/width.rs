@@ -21,7 +21,7 @@ use crate::wire::{ProbeMessage, require};
 const SPAN: Duration = Duration::from_secs(1);
 const MOST_SPANS: f64 = 2.0;
 /// A link that carries this much in a span is not narrow. It takes 10 ms for a block.
-const WIDE_BYTES: u64 = 400_000;
+pub(super) const WIDE_BYTES: u64 = 400_000;
 /// The writes are held up if they wait for this part of a span more than they should.
 const HELD_UP_PART: u32 = 3;
 /// A probe has this part of what went its way in the span.
@@ -109,7 +109,7 @@ impl Width {
     }
 
     /// The writes wait behind ballast, on a link that may well be sound.
-    pub(super) fn is_to_blame(&self) -> bool {
+    pub(crate) fn is_to_blame(&self) -> bool {
         !self.probes.is_empty() && !self.is_narrow()
     }
 

@@ -11,7 +11,7 @@ use crate::writes::Progress;
 
 /// Its own disk gets this many times as long as the peer does, since to leave that costs more: once it
 /// has written through its peer, it serves nothing alone until the disk is back and has caught up.
-const OWN_DISKS_SHARE: f64 = 2.5;
+const OWN_DISKS_SHARE: u32 = 2;
 
 impl Node {
     /// Only its clients write, or there is a divergence already, and it could go on alone. If both nodes
@@ -54,10 +54,14 @@ impl Node {
             last_heard: self.timers.last_heard,
             has_link: self.parts.out.link.is_some(),
             is_mirroring: session.is_some_and(Session::is_mirroring),
+            has_ballast: self.patience.width.is_to_blame(),
         };
-        let Some(cause) = self.impatience.is_over(&turn, periods, &mut self.carriage) else {
-            return false;
-        };
+        let cause = self.impatience.is_over(&turn, periods, &mut self.carriage);
+        // A follower's writes have yet to touch its disk, which may have failed unnoticed.
+        if self.impatience.begins_to_run_out() && session.is_some_and(Session::follows) {
+            self.probe_disk();
+        }
+        let Some(cause) = cause else { return false };
         let store = self.parts.versions.store();
         let disk_may_fail =
             store.failure().is_some() || store.stalled_for(now) > periods.for_link();
@@ -103,8 +107,13 @@ impl Node {
     }
 
     pub(super) fn ping(&mut self) {
-        if self.next_ping().is_some_and(|at| at <= self.parts.out.now) {
-            self.timers.pinged_at = self.parts.out.now;
+        let now = self.parts.out.now;
+        if self.next_ping().is_none_or(|at| now < at) {
+            return;
+        }
+        self.timers.pinged_at = now;
+        if now >= self.timers.ping_travels_until {
+            self.timers.ping_travels_until = now + self.carriage.round_trip();
             // Until the peer has spoken, only its kernel can answer.
             if !self.parts.out.offer(Lane::Control, Ping) {
                 self.parts.out.send(Lane::Control, Message::Heartbeat);
@@ -121,8 +130,7 @@ impl Node {
     /// that disk and this node's memo have long been seen to work. Disks that stall together do not
     /// come back in the same instant.
     pub(super) fn watch_own_disk(&mut self) {
-        let (now, limit) =
-            (self.parts.out.now, self.impatience.for_peer().mul_f64(OWN_DISKS_SHARE));
+        let (now, limit) = (self.parts.out.now, self.impatience.for_peer() * OWN_DISKS_SHARE);
         let stalled_for = self.parts.versions.store().stalled_for(now);
         if stalled_for <= limit / 4 {
             return self.memory.own_hang = OwnHang::None;

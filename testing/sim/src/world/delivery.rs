@@ -58,6 +58,7 @@ impl Tally {
         }
         Delivery {
             has_arrived,
+            has_gap: false,
             lost_packets: self.lost_packets,
             acknowledged_bytes: self.acknowledged_bytes,
             round_trip,

@@ -157,11 +157,18 @@ impl World {
         let watches = self.node(side)?.watches_link(self.clock(side, self.now));
         let id = self.link.held[side].filter(|_| watches)?;
         let is_open = !self.link.is_blocked() && self.machines[side.peer()].powered;
+        let mut inward = self.link.towards[side].queue.iter().map(|(due, ..)| *due <= self.now);
+        let has_gap = self.setup.lost_percent > 0
+            && is_open
+            && inward.next() == Some(false)
+            && inward.any(|is_here| is_here);
         let Direction { tally, queue, .. } = &mut self.link.towards[side.peer()];
         let has_socket = self.link.held[side.peer()] == Some(id)
             || matches!(queue.front(), Some((_, _, Packet::Open)));
         let bytes = || queue.iter().map(|(.., packet)| packet.bytes()).sum();
-        Some(tally.look(self.now, is_open && has_socket, 2 * self.setup.link_latency, bytes))
+        let outward =
+            tally.look(self.now, is_open && has_socket, 2 * self.setup.link_latency, bytes);
+        Some(Delivery { has_gap, ..outward })
     }
 
     /// Something between the nodes resets their connection.

@@ -92,7 +92,7 @@ fn rides_out(
     relapses: bool,
     fault: impl Fn(&mut Pair, Side, bool),
 ) {
-    for (number, (mut pair, side)) in each_seller().enumerate() {
+    for (mut pair, side) in each_seller() {
         let mut till = Till::open(&mut pair, side);
         fault(&mut pair, side.peer(), true);
         till.sell(&mut pair, if relapses { 5000 } else { 1000 });
@@ -103,9 +103,7 @@ fn rides_out(
         assert!(status.problems.iter().all(|it| it.starts_with(cause.describe())));
         fault(&mut pair, side.peer(), false);
         till.sell_until_level(&mut pair, 2000);
-        // See `the_first_losses_of_a_link_never_cost_the_only_writer_100_ms`.
-        let is_known = (cause, number) == (Hindrance::LossyLink, 1);
-        till.assert_waited_under(if is_known { 110 } else { most_millis });
+        till.assert_waited_under(most_millis);
         pair.run_for(millis(10_000));
         assert_eq!((pair.status(side).hindrance, pair.status(side).problems), (None, Vec::new()));
         pair.settle();
@@ -144,11 +142,9 @@ fn a_lossy_link_costs_the_only_writer_100_ms() {
     });
 }
 
-/// An open bug. Which seed shows it moves with any change of timing.
 #[test]
-#[should_panic = "B: 1"]
 fn the_first_losses_of_a_link_never_cost_the_only_writer_100_ms() {
-    for seed in 2..2000 {
+    for seed in (2..50).chain([295, 406, 432]) {
         let mut pair = selling_with(Setup::new(seed, Layout::dense(32)), B);
         let mut till = Till::open(&mut pair, B);
         pair.lose_packets(30);

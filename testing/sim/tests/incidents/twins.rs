@@ -65,9 +65,8 @@ fn the_incidents_end_the_same_when_the_only_writer_is_impatient() {
     run_twins(IN_FLIGHT.iter().copied());
 }
 
-/// An open bug: a link or a disk that is now and then ten times as slow as usual is left.
+/// Each is now and then ten times as slow as usual.
 #[test]
-#[should_panic = "FAILED"]
 fn the_only_writer_stays_beside_a_jittery_link_or_disk() {
     run_twins([
         "patience::a_distant_link_",

@@ -20,6 +20,9 @@ pub struct TcpInfo {
     pub scattered_bytes: u64,
     /// Packets that were sent again, less those that have turned out not to be lost.
     pub lost_packets: u64,
+    /// What has come in with no gap before it, and how many packets have come behind one.
+    pub received_bytes: u64,
+    pub early_packets: u64,
     /// All that was sent has arrived, and the other end has no room for the rest.
     pub is_shut: bool,
     /// Its timer has run out, and nothing new has been acknowledged since.
@@ -53,12 +56,15 @@ impl TcpInfo {
         let (total_retrans, notsent_bytes, min_rtt) = (short(100), short(144), short(148));
         let (bytes_acked, bytes_sent, bytes_retrans) = (long(120), long(200), long(208));
         let (retransmits, dsack_dups, snd_wnd) = (info[2], short(216), short(228));
+        let (bytes_received, rcv_ooopack) = (long(128), short(224));
         Ok(TcpInfo {
             given_bytes: bytes_sent.saturating_sub(bytes_retrans) + notsent_bytes,
             sent_bytes: bytes_sent.saturating_sub(bytes_retrans),
             acknowledged_bytes: bytes_acked,
             scattered_bytes: sacked * snd_mss,
             lost_packets: total_retrans.saturating_sub(dsack_dups),
+            received_bytes: bytes_received,
+            early_packets: rcv_ooopack,
             // Bytes also stay unsent if this machine has lost its route or its carrier.
             is_shut: unacked == 0 && snd_wnd < notsent_bytes.min(snd_mss),
             is_backing_off: retransmits > 0,
