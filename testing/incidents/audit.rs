@@ -457,3 +457,8 @@ fn decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_o
         assert_eq!(all(&audit, "memo_lost").len(), usize::from(gone == "memo"));
     }
 }
+
+twinvol_rig::twins! {
+    a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked,
+    a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged,
+}

@@ -70,3 +70,7 @@ fn a_holder_that_disconnects_behind_its_writes_hands_them_and_the_hold_to_the_ne
     client.disconnect().unwrap();
     Qemu::attach(&pair.a).assert_reads(0, 5);
 }
+
+twinvol_rig::twins! {
+    the_writes_before_a_disconnect_give_way_only_where_a_newer_write_has_been_made,
+}

@@ -656,3 +656,7 @@ fn deleted_files_are_kept_open_until_they_have_mended_what_has_rotted_on_the_pee
         on_b.assert_in(&mut open_copy(peer, &copy_of(peer, "b")), "the copy");
     }
 }
+
+twinvol_rig::twins! {
+    files_that_leave_a_second_time_are_read_again,
+}

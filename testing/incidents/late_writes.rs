@@ -71,6 +71,14 @@ impl Stale {
     }
 }
 
+/// An impatient node may leave, and must get the same writes right.
+#[track_caller]
+fn assert_separations(pair: &Pair, count: u64) {
+    if !twinvol_rig::is_twin() {
+        assert_eq!(pair.a.count("separations_total"), count);
+    }
+}
+
 /// For writes that cannot be answered yet. Requests are read in order, so a later one's reply tells.
 fn wait_until_taken(client: &mut Client) {
     client.read(ALL.end * BLOCK, 4096).unwrap();
@@ -120,7 +128,7 @@ fn writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late() {
         stale.sent.add(newer);
         pair.assert_level(&stale.sent);
     }
-    assert_eq!(pair.a.count("separations_total"), 0);
+    assert_separations(&pair, 0);
 }
 
 /// More than a socket takes from a client of a node that reads nothing.
@@ -528,7 +536,7 @@ fn writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late() {
         stale.sent.add(newer);
         pair.assert_level(&stale.sent);
     }
-    assert_eq!(pair.a.count("separations_total"), 0);
+    assert_separations(&pair, 0);
 }
 
 /// The victim has taken the writes, and is paused while it waits for a peer that never gets them.
@@ -635,7 +643,7 @@ fn a_silent_tcp_client_of_the_follower_does_not_part_the_pair() {
     (0..9).for_each(|_| _ = till.halves().1.receive().unwrap());
     std::thread::sleep(Duration::from_millis(200));
     Record::default().try_write(&mut till, [3000, 1]).unwrap();
-    assert_eq!(pair.a.count("separations_total"), separations);
+    assert_separations(&pair, separations);
 }
 
 /// A guest cannot write alone, and each of its sessions needs a sign of life, which takes a byte.
@@ -679,4 +687,23 @@ fn a_live_tcp_client_that_has_acknowledged_all_four_early_bytes_is_not_closed() 
 fn a_live_tcp_clients_write_that_outlasts_five_sessions_succeeds() {
     let (.., outcome) = outlast_five_sessions();
     assert!(!matches!(outcome, Err(Error::Failed(_))), "a live client's write failed");
+}
+
+twinvol_rig::twins! {
+    writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late,
+    the_tcp_backlog_of_a_client_that_died_in_a_pause_does_not_land_late,
+    the_tcp_backlog_of_a_client_does_not_land_late_though_its_last_packets_are_lost,
+    a_forwarded_write_is_not_awaited_by_a_client_that_died_behind_a_tcp_backlog,
+    the_tcp_backlog_of_a_client_that_died_behind_a_hung_disk_does_not_land_late,
+    a_tcp_backlog_that_is_still_awaited_is_written_though_it_fills_the_quota,
+    the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late,
+    the_write_of_a_client_that_died_after_asking_to_disconnect_does_not_land_late,
+    a_small_write_that_waited_for_a_slow_disk_to_read_its_block_does_not_land_late,
+    a_live_tcp_client_that_takes_its_replies_slowly_is_not_closed,
+    the_dead_connections_of_one_host_are_waited_for_together,
+    live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses,
+    writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late,
+    writes_abandoned_half_done_on_a_paused_node_do_not_land_late,
+    writes_that_wait_half_done_on_a_paused_node_do_not_land_late,
+    a_silent_tcp_client_of_the_follower_does_not_part_the_pair,
 }

@@ -159,3 +159,7 @@ fn init_takes_several_paths_and_refuses_lists_that_cannot_work() {
         assert_mentions(&pair.a.run("trust", &[pair.key(Side::B)]).refused(), reason);
     }
 }
+
+twinvol_rig::twins! {
+    nodes_that_list_their_paths_in_different_orders_still_use_both,
+}

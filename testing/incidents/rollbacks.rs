@@ -199,3 +199,9 @@ fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unle
     fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]).ok();
     assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
 }
+
+twinvol_rig::twins! {
+    copied_files_that_lack_only_the_last_sale_are_recognised,
+    a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy,
+    the_memo_finds_out_a_rollback_of_the_data_alone,
+}

@@ -305,3 +305,8 @@ fn one_sale_on_the_quiet_side_survives_the_flaps_that_follow() {
     pair.assert_level(&busy);
     quiet.assert_in(&mut open_copy(&pair.a, &divergence_copies(&pair.a)[0]), "the copy");
 }
+
+twinvol_rig::twins! {
+    a_node_is_not_connected_once_its_peer_has_sold_alone,
+    a_peer_that_stops_cleanly_gives_its_lease_back,
+}

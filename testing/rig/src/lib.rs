@@ -25,6 +25,7 @@ pub mod plot;
 mod process;
 mod stamps;
 mod threads;
+mod twins;
 mod usage;
 
 use std::time::{Duration, Instant};
@@ -35,6 +36,7 @@ pub use node::{Node, Settings};
 pub use pair::{Builder, Pair, Side, unused_address};
 pub use process::{Output, Process, run, tied_command};
 pub use threads::{RaiseOnDrop, join};
+pub use twins::{is_twin, run_as_twin};
 pub use twinvol_nbd_client as nbd;
 pub use usage::Usage;
 
