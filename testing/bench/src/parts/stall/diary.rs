@@ -57,9 +57,9 @@ impl Entries {
         self.0.iter().filter(move |it| it.1 == side).map(|(at, _, line)| (*at, &line[..]))
     }
 
-    pub(super) fn splits(&self, side: Side) -> usize {
+    pub(super) fn splits(&self, side: Side) -> impl Iterator<Item = &str> {
         let is_split = |line: &str| line.contains("separated, ") || line.contains("lost the link");
-        self.of(side).filter(|(_, line)| is_split(line)).count()
+        self.of(side).map(|(_, line)| line).filter(move |line| is_split(line))
     }
 
     /// While the node acknowledged writes that were on one disk.

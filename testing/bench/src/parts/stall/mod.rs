@@ -180,7 +180,7 @@ impl Trial<'_> {
         sheet.put(&row, MEETING_WAIT, wait(ended..now()));
         sheet.put(&row, QUIET_WAIT, wait(began - WARM_UP / 3..began - AFTERMATH / 3));
         sheet.put(&row, DONE, least_done_percent(&record, began..ended));
-        sheet.put(&row, SPLITS, entries.splits(writer) as f64);
+        sheet.put(&row, SPLITS, entries.splits(writer).count() as f64);
         sheet.put(&row, LONE_WRITES, lone_writes as f64);
         if !is_diverged {
             let exposed = writers.iter().flat_map(|side| entries.exposed_spells(*side));

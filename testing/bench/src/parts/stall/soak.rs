@@ -76,7 +76,7 @@ fn soak(case: Case, args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result
             _ => sleep(args.seconds),
         }
         ensure!(!site.settle(), "one writer made the pair diverge");
-        splits += diary.close().splits(writer);
+        splits += diary.close().splits(writer).inspect(|line| eprintln!("{line}")).count();
     }
     let (record, row) = (load.finish()?, name(&case));
     drop(spinners);
