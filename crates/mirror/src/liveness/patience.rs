@@ -58,6 +58,8 @@ pub(crate) struct Patience {
     pub(crate) holds_writes: bool,
     /// It is about to give up, so it grants no lease that it would then have to wait out.
     pub(crate) is_running_out: bool,
+    /// The writes' debt has reached its limit through many stalls of the link, and not through one wait.
+    blames_losses: bool,
     /// How often in a row it has given up, and until when it takes no link.
     rest: Option<(u32, Duration)>,
     /// A try has gone well since then.
@@ -216,13 +218,13 @@ impl Patience {
     }
 
     /// The first time it takes a new link at once: the peer may have a disk that hangs, and is then
-    /// about to need this node. A narrow link is no such hiccup.
+    /// about to need this node. A narrow or lossy link is no such hiccup.
     pub(crate) fn give_up(&mut self, now: Duration, periods: Periods) {
         let before = self.rest.map_or(0, |(times, _)| times);
         if before == 0 {
             self.calls = Default::default();
         }
-        let before = before.max(self.width.is_narrow().into());
+        let before = before.max((self.width.is_narrow() || self.blames_losses).into());
         let rest = periods.rest(before);
         (self.rest, self.has_recovered) = (Some((before.saturating_add(1), now + rest)), false);
     }
@@ -324,6 +326,9 @@ impl Patience {
             progress.waiting.into_iter().chain(read).any(|it| account.has_waited(it, limit))
         };
         self.is_running_out = has_waited(limit - periods.lease()) || account.debt >= limit;
+        self.blames_losses = now < self.traffic.stalls_until
+            && account.debt >= limit
+            && !has_waited(periods.lease());
         has_waited(limit)
             || progress.waiting.is_some_and(|it| account.debt >= limit + head_start(it))
     }

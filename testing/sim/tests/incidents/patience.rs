@@ -652,9 +652,8 @@ fn fewer_lost_packets_or_as_many_stalls_of_the_peers_disk_do_not_split_the_pair(
     assert_eq!(pairs.map(|it| it.status(A).counters.separations_total), [0, 0]);
 }
 
-/// Open bug H3: the quick writes' own commits pay for much of each stall.
+/// The quick writes' own commits pay for much of each stall.
 #[test]
-#[should_panic = "it stays beside the lossy link"]
 fn a_node_with_a_slower_disk_leaves_a_lossy_link_too() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(3); 2], ..exclusive(15) });
     let sales = sales_with_stalls(&mut pair, 10, lose_packet);
