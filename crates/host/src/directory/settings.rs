@@ -128,7 +128,7 @@ pub const OPTIONAL_KEYS: &str = r#"
 # patience = "30ms"
 
 # The same while the link delivers, and it is the other node's process or disk that is late. After
-# 2.5 times as long, the only writer leaves a disk of its own that hangs, and writes to the other's.
+# twice as long, the only writer leaves a disk of its own that hangs, and writes to the other's.
 # peer_patience = "250ms"
 
 # A disk that completes nothing for this long takes its node out of the pair.

@@ -34,8 +34,8 @@ const PEERS_HICCUP: u32 = 5;
 const KERNELS_HICCUP: u32 = 2;
 /// Where both disks are slow, the peer may be this many times as late as it usually is.
 const SLOW_PEERS_HICCUP: u32 = 20;
-/// It counts as usual only up to so many of this node's commits, or a peer that limps would set its own limit.
-const USUAL_COMMITS: u32 = 3;
+/// It counts as usual only up to so many of this node's quickest commits, or a peer that limps would set its own limit.
+const USUAL_COMMITS: u32 = 12;
 const USUAL_OVER_ANSWERS: u32 = 16;
 const HICCUPS_HALVE_IN: Duration = Duration::from_secs(2);
 /// A peer that answers no ping is waiting for a core. Only this part of that time is added up.
@@ -55,6 +55,7 @@ pub(crate) struct Impatience {
     turns: Hiccups,
     /// Until then its own hiccups come of the backlog with which it left.
     catches_up_until: Duration,
+    quickest_commit: Duration,
     /// How much later than this node's disk the peer has a write.
     usual_delay: Option<Duration>,
     pace: Pace,
@@ -175,7 +176,10 @@ impl Impatience {
     }
 
     fn usual_delay(&mut self, turn: &Turn) -> Duration {
-        let most = turn.commit_time * USUAL_COMMITS;
+        if self.quickest_commit.is_zero() || turn.commit_time < self.quickest_commit {
+            self.quickest_commit = turn.commit_time;
+        }
+        let most = self.quickest_commit * USUAL_COMMITS;
         if turn.is_mirroring && turn.writes.answered > 0 {
             let delay = turn.writes.took.saturating_sub(turn.commit_time).min(most);
             let earlier = self.usual_delay.unwrap_or(most) * (USUAL_OVER_ANSWERS - 1);

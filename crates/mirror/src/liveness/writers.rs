@@ -15,6 +15,11 @@ impl Writers {
         self.theirs_write_until = theirs.then_some(now + quiet).or(self.theirs_write_until);
     }
 
+    /// The history shows that this node's wrote last, perhaps before it started.
+    pub(crate) fn recall_ours(&mut self) {
+        self.ours_wrote_at.get_or_insert_default();
+    }
+
     /// This node's wrote last, after the peer's had been quiet. That does not lapse.
     pub(crate) fn are_only_ours(&self) -> bool {
         self.ours_wrote_at > self.theirs_write_until

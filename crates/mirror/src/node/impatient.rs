@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::state::{DiskHealth, Node, OwnHang, Phase};
 use crate::api::{Hindrance, Lane, LinkLoss};
 use crate::liveness::{Lease, Turn};
+use crate::meeting::Met;
 use crate::session::Session;
 use crate::wire::{Message, Ping};
 use crate::writes::Progress;
@@ -39,6 +40,16 @@ impl Node {
             && !versions.ledger().empty
     }
 
+    /// Or else a writer that has restarted would grant long leases until its next write.
+    pub(super) fn recall_writers(&mut self, met: &Met) {
+        let (versions, name) = (&self.parts.versions, &self.identity().node);
+        if met.ours.wrote.is_some()
+            && versions.history().only_wrote(name, versions.tip(), versions.base())
+        {
+            self.memory.writers.recall_ours();
+        }
+    }
+
     /// After clients have been served. Returns true if it has left, and they must be served again.
     pub(super) fn check_impatience(&mut self, writes: Progress) -> bool {
         let (now, periods) = (self.parts.out.now, self.periods());
@@ -58,13 +69,16 @@ impl Node {
         };
         let cause = self.impatience.is_over(&turn, periods, &mut self.carriage);
         // A follower's writes have yet to touch its disk, which may have failed unnoticed.
-        if self.impatience.begins_to_run_out() && session.is_some_and(Session::follows) {
-            self.probe_disk();
-        }
+        self.memory.disk_probe = match self.impatience.begins_to_run_out() {
+            _ if !session.is_some_and(Session::follows) => None,
+            true => Some(self.probe_disk()),
+            false => self.memory.disk_probe,
+        };
         let Some(cause) = cause else { return false };
         let store = self.parts.versions.store();
-        let disk_may_fail =
-            store.failure().is_some() || store.stalled_for(now) > periods.for_link();
+        let disk_may_fail = store.failure().is_some()
+            || store.stalled_for(now) > periods.for_link()
+            || self.memory.disk_probe.is_some_and(|it| !self.has_committed(it));
         if now < self.grant.until || disk_may_fail {
             return false;
         }

@@ -136,6 +136,19 @@ fn a_killed_peer_costs_the_only_writer_50_ms() {
 }
 
 #[test]
+fn a_writer_that_restarts_with_lone_writes_is_impatient_from_its_meeting_on() {
+    for side in Side::BOTH {
+        let mut pair = selling_with(Setup::new(12, Layout::dense(32)), side);
+        pair.split_writing(side, &[1], &[]);
+        pair.kill(side);
+        pair.start(side);
+        pair.heal_until(State::Connected);
+        pair.cut_link();
+        assert!(time_of(&mut pair, |pair| _ = pair.write(side, 2)) < millis(50), "{side}");
+    }
+}
+
+#[test]
 fn a_lossy_link_costs_the_only_writer_100_ms() {
     rides_out(100, Hindrance::LossyLink, true, |pair, _, is_on| {
         pair.lose_packets(30 * u32::from(is_on))
