@@ -25,6 +25,7 @@ To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md
 
 - [link](link.md): both nodes dial, and agree on one connection once the other has said that it is ready.
 - [second-path](second-path.md): the link's bytes are numbered, and sent again on another connection after 5 ms.
+- [short-hellos](short-hellos.md): a hello has digests of a long history, and only the spans that differ follow it.
 - [short-timer](short-timer.md): TCP repeats a packet after 5 ms, and bare connections keep its back-off from turning a blip into a split.
 - [small-packets](small-packets.md): after a stalled handshake, a node dials again with small packets.
 - [tagged-fields](tagged-fields.md): messages have tagged fields and the protocol is negotiated, so an upgrade need not stop the mirror.

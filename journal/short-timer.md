@@ -14,3 +14,14 @@ From 12 ms, the tries come at about 372 and 756. The benchmark's blip of 400 ms 
 
 With it, none of three runs split, at 2,000 writes/s on a busy machine. The longest wait was 876 ms as the median and 913 at worst, against 738 and 860 with the split.
 A blip of 400 ms thus costs more than the 600 ms that the long timer's tries imply. Leases have their own clocks, so this only puts off the end of the link.
+
+## Shortening the wait too
+
+| Option | |
+|---|---|
+| `TCP_RTO_MAX_MS` | As I remember it, it takes nothing under a second. Not built |
+| Meet again as soon as a bare connection is answered | A split in every such blip. Not built |
+| Keep `TCP_USER_TIMEOUT` 190 ms ahead while the link is silent | Chosen. The kernel never pauses beyond that moment, and tries again if it has been put off meanwhile |
+
+The price: if the process also stands still for 140 ms in that silence, the connection ends, and the nodes meet anew.
+At 2,000 writes/s, three alternate runs on a busy machine gave 614 (638) ms, against 841 (842) before and 673 (710) with 74529b7.

@@ -99,7 +99,7 @@ For the only writer, which is what a depot has, this is fixed by [its impatience
 An independent tester found that `PEER_LAGS` can stay away at 10% loss. With a writer that paused for 100 ms between sales, writes took 29 to 43 ms on average and health was OK in most samples. With busy CPUs the first warning took 6 to 29 s, and came and went.
 For that reason `health_warns_of_a_link_that_loses_packets` failed 7 of 20 runs when five copies shared two cores with 24 busy loops. It passed 36 of 36 on 32 cores at a load of 100.
 
-A node is late to leave a lossy link, or stays, and only warns. Each quick write earns what it took, which includes its own commit, so a slower disk pays for more of each stall. See `a_node_with_a_slower_disk_leaves_a_lossy_link_too`, which is expected to fail.
+A node is late to leave a lossy link. Each quick write earns what it took, which includes its own commit, so a slower disk pays for more of each stall. It used to have to prove that twice, and now rests from the first time, so `a_node_with_a_slower_disk_leaves_a_lossy_link_too` passes.
 The warning's stricter sum could decide this too. That was not built: a peer whose process is short of time looks like a lossy link, and would be left sooner as well.
 
 While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight`, which is expected to fail.

@@ -1,6 +1,6 @@
 # N234: The only writer leaves a slow peer just as its own disk fails or fills
 
-Status: open
+Status: open in part
 Found by: 7 of 22,000 fresh schedules with [the short patience](../impatience.md), at 6df6d17a. None of 28,000 without it showed this.
 
 ## How it shows
@@ -9,8 +9,9 @@ A request fails with EIO or ENOSPC, although the peer was in reach. Nothing is l
 
 ## Cause
 
-Not traced. The first trial of that patience had the same failures, when the writer had just left a slow link and so could not serve through its peer.
+A write that has been made alone fails with its disk, since it may or may not be on it. There are two ways to get there.
 
-## Tests
-
-The stories `the-only-writer-leaves-as-its-disk-fails` and `the-only-writer-leaves-as-its-disk-fills` list those failures as known.
+- **Fixed:** a follower's disk had failed already. Its writes had only been forwarded, so nothing had shown that. With half of its patience left, a follower now makes a commit, and leaves only once that is durable.
+  The story `the-only-writer-leaves-as-its-disk-fails` no longer fails. Without the wait for that commit, it still did with 1 seed of 64.
+- **Open:** the disk works until the node has left, and refuses the first lone write. The story `the-only-writer-leaves-as-its-disk-fills` lists that as known.
+  To send that write through the peer, the node would have to disown a generation that its disk may hold. That was not built.

@@ -1,9 +1,25 @@
 # N340: a link that loses 30% of its packets can hold the only writer for over 100 ms
 
-**Open.** Nothing is lost.
+Status: fixed
+Found by: `a_lossy_link_costs_the_only_writer_100_ms`, when a change in the sweep drew other random numbers. For some hours that test wrongly allowed 110 ms.
 
-A change in the sweep drew other random numbers for `a_lossy_link_costs_the_only_writer_100_ms`. Its second seller, a follower, then left the link as `Stuck` 107 ms after the first loss.
-Its eight writes were durable 1 ms later, so the store has no part in it. With `TWINVOL_SIM_SHIFT` from 1 to 12, all four sellers stay under 100 ms.
-Presumably each packet that does get through begins the 30 ms of patience again. That was not traced.
+## Cause
 
-`the_first_losses_of_a_link_never_cost_the_only_writer_100_ms` is expected to fail. The older test allows that one seller 110 ms until then.
+A node counted only the packets that it had to send again itself. While the peer's answers waited for TCP's timer, the pings arrived, so the wait went to the peer's 250 ms.
+
+## Fix
+
+The kernel counts the packets that come in behind a gap. While there is one, a delivery clears none of the link's debt, and one that lasts 2 ms counts as a loss.
+
+| The longest wait in 498 seeds, ms | Leader | Follower |
+|---|---|---|
+| Before | 81 | 109 |
+| Two losses in a row count, and the peer's debt then becomes the link's (with a limit that was 7 ms longer) | 83 | 98 |
+| **Gaps count** | 71 | 73 |
+| Gaps count, and two losses are enough | 71 | 73 |
+
+The second row followed the first guess, that each packet which got through began the patience again. A trace showed 44 ms of silence with no loss on the way out.
+
+## Tests
+
+That test has its 100 ms back, and `the_first_losses_of_a_link_never_cost_the_only_writer_100_ms` has the worst seeds of the first row.
