@@ -117,6 +117,14 @@ impl Depot {
         depot.disks
     }
 
+    /// Neither node is impatient, so each holds a full lease, and is `connected` without being asked.
+    pub(crate) fn with_long_leases(mut self) -> Depot {
+        let config =
+            Config { patience: Duration::ZERO, store: Tuning::tiny(), ..Config::default() };
+        self.nodes.iter_mut().for_each(|node| node.retune(self.now, &config));
+        self
+    }
+
     /// Three seconds pass.
     pub(crate) fn run(&mut self, link: Link) {
         for side in Side::BOTH.into_iter().cycle().take(600) {

@@ -152,7 +152,7 @@ fn a_false_claim_or_confirmation_takes_nothing_from_a_holder() {
 /// Nobody lies here. But a world's turns take no time, and this one of A's takes 0.3 s.
 #[test]
 fn a_lease_that_is_granted_in_a_turn_that_stood_still_is_waited_out() {
-    let mut depot = Depot::start(Depot::after_a_sale(A), 2);
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).with_long_leases();
     depot.link += 1;
     let link = depot.link;
     depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(link)));

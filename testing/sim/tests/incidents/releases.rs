@@ -13,7 +13,7 @@ const LEASE: u8 = 15;
 
 /// B has written alone, and the link then stays up.
 fn linked(link: Link) -> Depot {
-    let mut depot = Depot::start(Depot::after_a_sale(B), 2);
+    let mut depot = Depot::start(Depot::after_a_sale(B), 2).with_long_leases();
     depot.link += 1;
     depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(depot.link)));
     depot.run(link);
