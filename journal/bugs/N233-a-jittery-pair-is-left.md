@@ -12,10 +12,11 @@ With the default patience, five tests of pairs that must not split did. Their li
 | The node's own ballast, in a trial of the link's width, held a write for 30 ms on 10 Mbit/s | During a trial, the link need carry only the 400 kB/s that the trial asks for |
 | A slow disk's hiccup was allowed only if the node's own had just had one | The peer may be 20 times as late as usual |
 
-"Usual" counts up to twelve of the node's own quickest commits, so it adds nothing beside a disk that can commit in 1 ms.
-At first it counted up to three of the latest commits. But a backlog makes those long, and a limping peer could then have set its own limit.
+"Usual" counts up to three of the node's own usual commits, so it adds nothing beside a disk that commits in 4 ms.
+The latest commit would not do for that, since a limping peer's backlog makes it long. With twelve of the quickest ever, two of the tests still failed.
 
 A peer that stands still for over 250 ms beside a quick disk is still left, whatever the cause. It cannot be told from a frozen one.
+The peer that was left in a large resync did stand still, for up to 1 s, by a fault of the store (N430).
 
 ## Test
 

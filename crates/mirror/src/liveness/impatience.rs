@@ -34,8 +34,8 @@ const PEERS_HICCUP: u32 = 5;
 const KERNELS_HICCUP: u32 = 2;
 /// Where both disks are slow, the peer may be this many times as late as it usually is.
 const SLOW_PEERS_HICCUP: u32 = 20;
-/// It counts as usual only up to so many of this node's quickest commits, or a peer that limps would set its own limit.
-const USUAL_COMMITS: u32 = 12;
+/// It counts as usual only up to so many of this node's usual commits, or a peer that limps would set its own limit.
+const USUAL_COMMITS: u32 = 3;
 const USUAL_OVER_ANSWERS: u32 = 16;
 const HICCUPS_HALVE_IN: Duration = Duration::from_secs(2);
 /// A peer that answers no ping is waiting for a core. Only this part of that time is added up.
@@ -55,9 +55,7 @@ pub(crate) struct Impatience {
     turns: Hiccups,
     /// Until then its own hiccups come of the backlog with which it left.
     catches_up_until: Duration,
-    quickest_commit: Duration,
-    /// How much later than this node's disk the peer has a write.
-    usual_delay: Option<Duration>,
+    usual: Usual,
     pace: Pace,
     relapses: Relapses,
 }
@@ -88,6 +86,14 @@ struct Hiccups {
     halves_at: Duration,
 }
 
+/// Averages over the latest answers.
+#[derive(Default)]
+struct Usual {
+    commit: Option<Duration>,
+    /// How much later than this node's disk the peer has a write.
+    delay: Option<Duration>,
+}
+
 /// How the node stands at the end of a turn.
 pub(crate) struct Turn {
     pub(crate) now: Duration,
@@ -108,6 +114,23 @@ impl Hiccups {
             (self.longest, self.halves_at) = (length.max(self.longest / 2), now + HICCUPS_HALVE_IN);
         }
         self.longest
+    }
+}
+
+impl Usual {
+    fn delay_after(&mut self, turn: &Turn) -> Duration {
+        let blend =
+            |usual, latest| (usual * (USUAL_OVER_ANSWERS - 1) + latest) / USUAL_OVER_ANSWERS;
+        let commit = self.commit.unwrap_or(turn.commit_time);
+        let most = commit * USUAL_COMMITS;
+        let delay = self.delay.map_or(most, |it| it.min(most));
+        if turn.writes.answered > 0 {
+            self.commit = Some(blend(commit, turn.commit_time));
+            if turn.is_mirroring {
+                self.delay = Some(blend(delay, turn.writes.took.saturating_sub(turn.commit_time)));
+            }
+        }
+        delay
     }
 }
 
@@ -167,25 +190,12 @@ impl Impatience {
         let late_commit = self.commits.note(turn.now, turn.commit_time * counts);
         let for_kernel = (late_turn * KERNELS_HICCUP).min(periods.for_peer());
         let for_peer = (late_turn.max(late_commit) * PEERS_HICCUP)
-            .max(self.usual_delay(turn) * SLOW_PEERS_HICCUP);
+            .max(self.usual.delay_after(turn) * SLOW_PEERS_HICCUP);
         let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
         self.limits = Limits {
             link: periods.for_link().max(for_kernel) + distance,
             peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer) + distance,
         };
-    }
-
-    fn usual_delay(&mut self, turn: &Turn) -> Duration {
-        if self.quickest_commit.is_zero() || turn.commit_time < self.quickest_commit {
-            self.quickest_commit = turn.commit_time;
-        }
-        let most = self.quickest_commit * USUAL_COMMITS;
-        if turn.is_mirroring && turn.writes.answered > 0 {
-            let delay = turn.writes.took.saturating_sub(turn.commit_time).min(most);
-            let earlier = self.usual_delay.unwrap_or(most) * (USUAL_OVER_ANSWERS - 1);
-            self.usual_delay = Some((earlier + delay) / USUAL_OVER_ANSWERS);
-        }
-        self.usual_delay.unwrap_or(most)
     }
 
     fn settle(
