@@ -25,6 +25,7 @@ use crate::{DepositId, Record, Set, VersionId, checksum};
 
 /// 8 MiB. A commit's sync may have to wait for all that the disk has cached, so that stays under twice this.
 const SYNC_BLOCKS: u64 = 2048;
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Deposit {
@@ -57,6 +58,10 @@ pub(crate) struct Deposits {
     /// When those that wait are due, however few they are.
     due: Option<Duration>,
     is_overdue: bool,
+    /// Since when there have been some, and none has been settled.
+    pub(crate) unsettled_since: Option<Duration>,
+    /// The sweep is busy. The log then takes the blocks, or a link that flaps would never get any through.
+    are_stuck: bool,
     /// No more are expected for now.
     has_ended: bool,
     /// The last answer to whether some blocks are worth a visit.
@@ -86,7 +91,7 @@ impl Deposits {
             let least = paging.deposits_per_page * segment.keys.len() as u64;
             self.verdict = (rest.clone(), least == 0 || missing.count(rest) >= least);
         }
-        self.has_ended = !(are_many && self.verdict.1 && !self.is_refused);
+        self.has_ended = !(are_many && self.verdict.1) || self.is_refused || self.are_stuck;
         !self.has_ended
     }
 
@@ -160,6 +165,8 @@ impl Deposits {
                 io.submit(Writer::Deposits(index), Op::Sync { file: SLOT_FILES[index] });
             }
         }
+        self.unsettled_since = self.unsettled_since.or(Some(now)).filter(|_| self.count > 0);
+        self.are_stuck = self.unsettled_since.is_some_and(|since| now > since + PATIENCE);
         if self.waiting.is_empty() {
             self.visit_began();
             self.streak *= u64::from(self.count > 0);

@@ -38,6 +38,7 @@ impl Store {
         let series = self.deposits.series.filter(|_| !self.has_large_batch())?;
         let (ended, entered) = self.sweep.settle(series, self.commits.end.block + 1)?;
         self.deposits.count -= entered.len();
+        (self.deposits.unsettled_since, self.demand.is_sweep_refused) = (None, false);
         let result = self.end_visit(ended);
         self.fail_on(result.clone());
         result.ok()?;

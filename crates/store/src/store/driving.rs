@@ -149,7 +149,9 @@ impl Store {
         let has_committed = self.commits.closed > closed && !self.sweep.is_hurried();
         self.has_put_off_sweep = has_committed && !self.has_put_off_sweep;
         if !self.has_put_off_sweep && !self.has_large_batch() {
+            let visits = self.sweep.visits_made;
             self.poll_sweep(now)?;
+            self.demand.is_sweep_refused &= self.sweep.visits_made == visits;
             self.reclaim();
         }
         let wishes = Wishes { zones: self.wants_zones(), vouching: self.wants_vouching() };
@@ -224,7 +226,6 @@ impl Store {
             return Err(DiskError::Io("the store's map is damaged".into()));
         }
         self.flaws.mended_metadata += self.cache.replace(&old, &swept.segments, &bodies);
-        self.demand.is_sweep_refused = false;
         let freed = swept.freed.clone();
         self.change(&Change::Swept(Box::new(swept)));
         self.space.retire(freed, self.commits.logged, self.reads.next);

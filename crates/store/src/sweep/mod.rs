@@ -173,7 +173,7 @@ impl Sweep {
             it.1 > parts.commits.vouched.at && !Rule::VisitOnlyWhatIsSettled.is_broken()
         });
         let is_needed =
-            !parts.repairs.is_idle() || self.intakes() > 0 || parts.contents.has_many_runs();
+            !parts.repairs.is_idle() || parts.deposits.count > 0 || parts.contents.has_many_runs();
         self.is_yielding = self.pace.may_yield() && !self.is_hurried() && !is_needed;
         self.choose(parts);
         let rows = self.depth() * ROWS_PER_DEPTH;
@@ -386,9 +386,10 @@ impl Sweep {
 
     fn write(&mut self, parts: &mut Parts) -> Option<Ended> {
         let (mut allowed, mut done) = (self.allowed(), None);
-        for (&id, visit) in
-            self.visits.iter_mut().filter(|it| may_write(it.1, parts.reads.oldest()))
-        {
+        let writing = self.visits.iter_mut().filter(|it| may_write(it.1, parts.reads.oldest()));
+        let mut writing = Vec::from_iter(writing);
+        writing.sort_by_key(|it| it.1.series().is_none());
+        for (&id, visit) in writing {
             let is_done = visit.output_mut().poll(parts.now, id, &mut allowed, parts.io);
             // With deposits, it is for the owner to end.
             self.has_chores |= !std::mem::replace(&mut visit.is_done, is_done) && is_done;

@@ -86,6 +86,9 @@ impl Pace {
         let used = log.reserved.saturating_sub(log.unused);
         // To a start, a long log is a burst that has just ended. Otherwise it would count as full.
         self.lag += if is_first { used.saturating_sub(base) } else { end - then_end } as f64;
+        if is_first {
+            self.usual = self.lag;
+        }
         let passed = now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
         let followed = self.lag * passed;
         self.lag -= followed;

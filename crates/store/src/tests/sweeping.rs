@@ -223,6 +223,24 @@ fn a_log_gives_no_room_back_that_writes_need_while_a_slow_sweep_catches_up() {
 }
 
 #[test]
+fn a_fetch_goes_through_the_log_while_the_sweep_settles_none_of_its_deposits() {
+    let mut rig = after_a_burst();
+    let replica = rig.store.branch(rig.store.contents().volume());
+    let (set, blocks) = (crate::Set::Missing(replica), (0..20_000).into());
+    rig.store.log(Record::Edit { set, op: crate::SetOp::Union, blocks });
+    assert!(rig.has_room(1) && rig.store.prefers_deposit(replica, 0));
+    rig.store.deposit(replica, vec![(0, data(2))]);
+    for _ in 0..3 {
+        hold_reads(&mut rig);
+        rig.now += Duration::from_secs(1);
+    }
+    assert!(!rig.store.prefers_deposit(replica, 1));
+    assert_eq!(rig.wait_for(|store| store.settle_deposits()), (replica, (0..1).into()));
+    rig.poll();
+    assert!(rig.store.prefers_deposit(replica, 1));
+}
+
+#[test]
 fn a_log_at_its_limit_holds_writes_back_and_grows_no_further() {
     let mut tuning = Tuning::tiny();
     tuning.paging.max_log_blocks = 200;
