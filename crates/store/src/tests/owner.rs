@@ -178,7 +178,7 @@ impl Owner {
         let (any, blocks, more) = (self.whole_version(), self.some_blocks(), self.some_set());
         let version = self.fetch.get_or_insert((any, BTreeMap::new())).0;
         let missing = self.model.contents.set(Set::Missing(version)).clone();
-        if missing.is_empty() || self.rig.rng.u8(..100) == 0 {
+        if missing.len() < 2 || self.rig.rng.u8(..100) == 0 {
             if self.rig.store.room(0) == Room::Yes {
                 self.log(Record::Edit {
                     set: Set::Missing(version),
@@ -188,7 +188,8 @@ impl Owner {
             }
             return;
         }
-        let blocks = Vec::from_iter(blocks.into_iter().filter(|&it| missing.contains(it)));
+        let blocks =
+            Vec::from_iter(missing.iter().filter(|&it| it >= blocks[0]).take(blocks.len().min(5)));
         let (store, entries) = (&mut self.rig.store, &mut self.fetch.as_mut().unwrap().1);
         if !blocks.is_empty()
             && store.room(blocks.len()) == Room::Yes
