@@ -1,13 +1,13 @@
 //! Backups that the histories alone would not give away.
 
-use twinvol_mirror::{Command, Export, Notice, Refusal, RequestError, State};
+use twinvol_mirror::{Command, Export, Notice, Problem, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Backup, Pair, WriteId};
+use twinvol_sim::{Backup, Layout, Pair, Setup, WriteId};
 
 use crate::in_flight::crash_with_a_write_only_on_the_peer;
 use crate::{
-    copies, diverged_pair, filled_pair, is_kept, is_set_aside, millis, missing_blocks, only_copy,
-    trim, until_notice,
+    copies, diverged_pair, filled_pair, has_problem, is_kept, is_set_aside, millis, missing_blocks,
+    only_copy, trim, until_notice,
 };
 
 /// A backup of `side`, and then a sale of block 1 through it, which the peer never hears confirmed.
@@ -578,4 +578,41 @@ fn a_half_filled_node_whose_sale_the_restored_peer_lacks_is_filled_afresh_after_
         assert_eq!(crate::volume(&mut pair, side), old);
         assert!(is_kept(&mut pair, side, 1, sale));
     }
+}
+
+/// The commit lies in so many pieces of the log that the store hands the last out only after the backup.
+#[test]
+fn a_disk_that_is_restored_to_the_middle_of_a_commit_reports_what_it_lacks() {
+    const LOT: u32 = 12;
+    let start = |pair: &mut Pair, lot: u32| {
+        let [first, last] = [0, LOT - 1].map(|it| pair.layout().block(lot * LOT + it));
+        pair.start_write(B, first.start..last.end)
+    };
+    let mut most_lost = 0;
+    for seed in 0..16 {
+        let mut setup = Setup::new(seed, Layout::dense(24 * LOT));
+        setup.config.store.paging.min_log_blocks = 2048;
+        (setup.config.store.growth_blocks, setup.disk_latency) = (2048, [millis(5); 2]);
+        let mut pair = Pair::level_with(setup);
+        pair.set_memo_goes_too(false);
+        pair.separate();
+        // Every other lot's zones are then free.
+        for stride in [1, 2] {
+            let requests = Vec::from_iter((0..24).step_by(stride).map(|it| start(&mut pair, it)));
+            requests.into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
+            pair.run_for(millis(200));
+        }
+        let requests = Vec::from_iter((0..12).map(|lot| start(&mut pair, lot)));
+        pair.run_for(millis(seed));
+        let backup = pair.back_up(B);
+        let sale = pair.wait_for(requests[11]).unwrap()[0];
+        pair.restore(&backup);
+        pair.start(B);
+        most_lost = most_lost.max(pair.status(B).lost_blocks);
+        let last = pair.try_read(B, Export::Volume, 12 * LOT - 1);
+        let problems = [Problem::BlocksLost, Problem::OldDisk];
+        let is_reported = problems.into_iter().any(|it| has_problem(&pair, B, it));
+        assert!(last == Ok(sale) || (last.is_err() && is_reported), "{last:?}");
+    }
+    assert!(most_lost > u64::from(6 * LOT), "{most_lost}");
 }
