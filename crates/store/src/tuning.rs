@@ -65,6 +65,8 @@ pub struct Paging {
     pub homecomings: usize,
     /// A volume in no more pieces than this is never put in order.
     pub breaks_borne: u64,
+    /// They are counted after a start, and then this often.
+    pub count_breaks_every: Duration,
     /// The last so many blocks of a fetch go through the log, where they wait for no visit.
     pub least_deposits: u64,
     /// So do those of a segment that misses fewer than this for each of its pages.
@@ -97,6 +99,7 @@ impl Default for Paging {
             visit_moves: 56 << 10,
             homecomings: 2048,
             breaks_borne: 1 << 16,
+            count_breaks_every: Duration::from_secs(7 * 24 * 60 * 60),
             least_deposits: 4096,
             deposits_per_page: 4,
             deposits_wait: Duration::from_millis(250),

@@ -1,7 +1,8 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::schedule::{
-    COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, SNAPSHOT_SEEDS, TRIM_SEEDS,
+    COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, ORDERING_SEEDS,
+    SNAPSHOT_SEEDS, TRIM_SEEDS,
 };
 use twinvol_sim::search::Search;
 use twinvol_sim::{Coverage, runner};
@@ -121,6 +122,11 @@ fn promoting_snapshots_on_both_sides_raises_no_alarm() {
 #[test]
 fn schedules_keep_every_promise_while_the_volume_grows() {
     run_some_of_each_kind(GROWING_SEEDS.start);
+}
+
+#[test]
+fn schedules_keep_every_promise_while_the_volume_is_put_in_order() {
+    assert!(run_some_of_each_kind(ORDERING_SEEDS.start).has("recovery: ordering"));
 }
 
 #[test]

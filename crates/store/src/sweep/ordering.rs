@@ -17,8 +17,6 @@ use crate::format::RING_START;
 
 /// It begins once the volume lies in runs shorter than this.
 const LEAST_RUN_BLOCKS: u64 = 16;
-/// That is looked at after a start, and then every so many laps of the map's scrub.
-const SCRUB_LAPS_BETWEEN_LOOKS: u32 = 7;
 /// A window is this share of the data. Each costs a lap, so it waits if it cannot have the second.
 const WINDOWS: [u64; 2] = [128, 1024];
 
@@ -88,7 +86,7 @@ impl Ordering {
 
     fn look(&mut self, Parts { now, contents, paging, .. }: &Parts) -> Option<Step> {
         (*now >= self.next_look).then_some(())?;
-        self.next_look = *now + paging.scrub_lap * SCRUB_LAPS_BETWEEN_LOOKS;
+        self.next_look = *now + paging.count_breaks_every;
         let breaks: u64 =
             contents.directory.within(ALL_BLOCKS).map(|it| u64::from(it.0.breaks)).sum();
         let is_due = breaks > (contents.used_slots() / LEAST_RUN_BLOCKS).max(paging.breaks_borne);

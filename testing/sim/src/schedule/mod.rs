@@ -4,6 +4,7 @@
 mod episodes;
 mod faults;
 mod holds;
+mod scattering;
 mod swarm;
 
 use std::ops::Range;
@@ -41,6 +42,10 @@ pub const SNAPSHOT_SEEDS: Range<u64> = 8_000_000_000_000..9_000_000_000_000;
 
 /// These begin with a part of the volume, and operators grow it. Every other has snapshots too.
 pub const GROWING_SEEDS: Range<u64> = 6_000_000_000_000..7_000_000_000_000;
+
+/// In these the volume lies scattered, as a converted one does, and is put in order again and again.
+/// Every other has snapshots too.
+pub const ORDERING_SEEDS: Range<u64> = 11_000_000_000_000..12_000_000_000_000;
 
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -320,9 +325,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
-    let has_snapshots =
-        SNAPSHOT_SEEDS.contains(&seed) || (GROWING_SEEDS.contains(&seed) && seed % 2 == 1);
-    let has_snapshots = has_snapshots || (DEPOSIT_SEEDS.contains(&seed) && seed % 2 == 1);
+    let has_snapshots = SNAPSHOT_SEEDS.contains(&seed)
+        || ([DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS].iter().any(|it| it.contains(&seed))
+            && seed % 2 == 1);
     if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the usual patience, it leaves at every step of everything.
         let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));
@@ -351,6 +356,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     {
         (setup.layout, setup.link_time_per_block) = (Layout::dense(64), Duration::from_micros(30));
         (setup.config.resync_batch_blocks, setup.config.slice_blocks) = (16, 50);
+    }
+    if ORDERING_SEEDS.contains(&seed) {
+        scattering::choose(&mut setup, &mut rng);
     }
     let blocks = setup.layout.blocks.len();
     if GROWING_SEEDS.contains(&seed) {
@@ -389,6 +397,9 @@ impl Schedule {
         // Most runs start from a pair that has met.
         if self.rng.u8(..8) > 0 {
             self.world.run_until(Duration::from_secs(5), |world| world.both_are(State::Connected));
+            if ORDERING_SEEDS.contains(&self.world.setup.seed) {
+                self.scatter();
+            }
         }
         // A slow resync leaves time for things to happen in the middle of it.
         if self.rng.u8(..4) == 0 {

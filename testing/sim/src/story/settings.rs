@@ -110,6 +110,8 @@ reserve_blocks,
     config.store.paging.bucket_changes,
     config.store.paging.visit_moves,
     config.store.paging.homecomings,
+    config.store.paging.breaks_borne,
+    config.store.paging.count_breaks_every,
     config.carried_bytes_per_day,
 }
 

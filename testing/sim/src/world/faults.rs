@@ -94,6 +94,12 @@ impl World {
         let machine = &mut self.machines[side];
         machine.close_watch = if std::mem::take(&mut machine.torn) { 2 } else { 0 };
         self.oracle.recovered(side, &mut machine.disk);
+        if self.setup.config.store.paging.breaks_borne == 0
+            && twinvol_store::recover(&mut machine.disk)
+                .is_ok_and(|it| it.contents.is_being_ordered())
+        {
+            self.coverage.count("recovery", "ordering");
+        }
     }
 
     /// Gives a node whose disk has failed or hangs that disk again, mended, or an empty one.
