@@ -13,12 +13,14 @@
 //! | `recorder`, [`record`] | All that was sent and seen |
 //! | [`check`], [`promise`] | The rules for that record, and the score |
 //! | [`remote`] | Only the load and the check, for nodes on other machines |
+//! | [`converted`] | A drill of its own, for a store that an older release wrote |
 
 pub mod area;
 mod booth;
 pub mod campaign;
 pub mod check;
 pub mod content;
+pub mod converted;
 mod depot;
 pub mod disk;
 mod load;

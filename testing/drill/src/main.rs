@@ -5,7 +5,7 @@ use anyhow::Result;
 use clap::Parser;
 use twinvol_drill::promise::Tally;
 use twinvol_drill::record::Round;
-use twinvol_drill::{campaign, check, disk, remote};
+use twinvol_drill::{campaign, check, converted, disk, remote};
 
 /// Checks twinvol's promises from the outside. Exits with 1 if one is broken, and with 2 if the
 /// drill itself could not run.
@@ -13,6 +13,8 @@ use twinvol_drill::{campaign, check, disk, remote};
 enum Command {
     /// Start pairs on this machine, apply faults under load, and check every round. Needs root
     Run(campaign::Plan),
+    /// Cut the power while an older release's store is converted and put in order. Needs root
+    Converted(converted::Plan),
     /// Check a kept round again
     Check {
         round: PathBuf,
@@ -28,7 +30,8 @@ enum Command {
 
 fn main() -> ExitCode {
     match execute(Command::parse()) {
-        Ok(tally) => {
+        Ok(None) => ExitCode::SUCCESS,
+        Ok(Some(tally)) => {
             println!("{tally}");
             ExitCode::from(u8::from(!tally.broken().is_empty()))
         }
@@ -39,11 +42,15 @@ fn main() -> ExitCode {
     }
 }
 
-fn execute(command: Command) -> Result<Tally> {
+fn execute(command: Command) -> Result<Option<Tally>> {
     match command {
         Command::Run(plan) => {
             let _keeper = disk::make_mounts_private()?;
-            campaign::run(&plan)
+            campaign::run(&plan).map(Some)
+        }
+        Command::Converted(plan) => {
+            let _keeper = disk::make_mounts_private()?;
+            converted::run(&plan).map(|()| None)
         }
         Command::Check { round, sector } => {
             let round = Round::load(&round)?;
@@ -52,9 +59,9 @@ fn execute(command: Command) -> Result<Tally> {
                 let touching = round.requests.iter().filter(|r| r.span().contains(&sector));
                 touching.for_each(|request| println!("{}", request.describe(sector)));
             }
-            Ok(check::check(&round))
+            Ok(Some(check::check(&round)))
         }
-        Command::Load(plan) => remote::load(&plan),
-        Command::Audit(plan) => remote::audit(&plan),
+        Command::Load(plan) => remote::load(&plan).map(Some),
+        Command::Audit(plan) => remote::audit(&plan).map(Some),
     }
 }

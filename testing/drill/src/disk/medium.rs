@@ -22,6 +22,16 @@ pub enum Unflushed {
     SectorsKept(f64),
 }
 
+impl Unflushed {
+    pub(crate) fn any(rng: &mut fastrand::Rng) -> Unflushed {
+        match rng.u8(..4) {
+            0 | 1 => Unflushed::AllLost,
+            2 => Unflushed::PagesKept(rng.f64().sqrt()),
+            _ => Unflushed::SectorsKept(1.0 - rng.f64().powi(4)),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Medium {
     platter: Platter,

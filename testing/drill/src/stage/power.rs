@@ -190,11 +190,7 @@ impl Stage<'_> {
         for &node in nodes {
             self.recorder.event_since(start, What::PowerLoss(node), || {
                 let rng = &mut self.rng.borrow_mut();
-                let unflushed = match rng.u8(..4) {
-                    0 | 1 => Unflushed::AllLost,
-                    2 => Unflushed::PagesKept(rng.f64().sqrt()),
-                    _ => Unflushed::SectorsKept(1.0 - rng.f64().powi(4)),
-                };
+                let unflushed = Unflushed::any(rng);
                 let data = self.depot.data_disk(node);
                 let all = data.iter().chain([&disks[node]]);
                 if all.map(|disk| disk.lose_power(unflushed, rng)).sum::<usize>() > 0 {
