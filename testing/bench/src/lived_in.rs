@@ -2,7 +2,7 @@
 //! and its sweep at block 0.
 //!
 //! Whatever the sweep will read or overwrite is really on the disk, since holes would measure something
-//! else. For a whole lap of 4 TiB that takes 75 GB. With less room, it is the first part of the lap.
+//! else. A whole lap of 4 TiB takes 75 GB, so a short run gets only its first part.
 
 use anyhow::Result;
 use twinvol_store::{BlockSet, Forgery};
@@ -14,6 +14,10 @@ use crate::setup::{Depot, Subject, bytes_of};
 /// A lap of the sweep, by the volume's blocks: the log that it takes, and the writes in that.
 const BLOCKS_PER_LOG_BLOCK: u64 = 146;
 const BLOCKS_PER_WRITE: u64 = 205;
+/// The log takes a fifth of the free space at most, and the laps are then shorter. Seven eighths of it are a
+/// lap, and the homes of that lap's writes are not free.
+const FREE_BYTES_PER_LOG_BLOCK: u64 =
+    BLOCK_BYTES as u64 * 5 * 8 / 7 + BLOCK_BYTES as u64 * BLOCKS_PER_LOG_BLOCK / BLOCKS_PER_WRITE;
 
 /// A connected pair, unless `--fresh` asks for an empty one.
 pub(crate) fn level(subject: &Subject, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
@@ -43,11 +47,14 @@ pub(crate) fn depot(
         + data_bytes;
     let mut depot = subject.depot(size_bytes, fixed_bytes)?;
     let blocks = size_bytes / BLOCK_BYTES as u64;
-    let (log_blocks, places) = (blocks / BLOCKS_PER_LOG_BLOCK, blocks / BLOCKS_PER_WRITE);
+    let [own_room, peers_room] = depot.free_bytes()?.map(|it| it.saturating_sub(fixed_bytes));
+    let whole_log = blocks / BLOCKS_PER_LOG_BLOCK;
+    let log_blocks = whole_log.min((own_room + data_bytes) / FREE_BYTES_PER_LOG_BLOCK).max(1);
+    let places = log_blocks * BLOCKS_PER_LOG_BLOCK / BLOCKS_PER_WRITE;
     // Each write in the log has a spare slot reserved for it.
     let lap_bytes = bytes_of(log_blocks + 2 * places);
-    let room = depot.free_bytes_each()?.saturating_sub(fixed_bytes);
-    let share = (room as f64 / lap_bytes as f64).min(subject.volume.lap_share).min(1.0);
+    let wanted = subject.volume.lap_share * whole_log as f64 / log_blocks as f64;
+    let share = (own_room.min(peers_room) as f64 / lap_bytes as f64).min(wanted).min(1.0);
     let [reach, log_blocks] = [blocks, log_blocks].map(|it| (it as f64 * share) as u32);
 
     let all = (0..places).map(|place| scatter(place, blocks) as u32);
@@ -68,7 +75,8 @@ pub(crate) fn depot(
             }
         })
     })?;
-    eprintln!("{:4} s: the pair is lived in, for {share:.2} of a lap", now().as_secs());
+    let (time, gib) = (now().as_secs(), bytes_of(log_blocks.into()) >> 30);
+    eprintln!("{time:4} s: the pair is lived in, for {share:.2} of a lap of {gib} GiB");
     depot.warm_places = Some(places);
     Ok(depot)
 }

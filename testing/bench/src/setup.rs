@@ -207,10 +207,10 @@ impl Depot {
         self.warm_places.into_iter().fold(spec, Spec::cycling)
     }
 
-    pub(crate) fn free_bytes_each(&self) -> Result<u64> {
+    pub(crate) fn free_bytes(&self) -> Result<[u64; 2]> {
         let [a, b] = self.pair.nodes().map(|it| rustix::fs::statvfs(it.settings.dir.join("data")));
         let (a, b) = (a?, b?);
-        Ok((a.f_bavail * a.f_frsize).min(b.f_bavail * b.f_frsize) >> u8::from(a.f_fsid == b.f_fsid))
+        Ok([&a, &b].map(|it| (it.f_bavail * it.f_frsize) >> u8::from(a.f_fsid == b.f_fsid)))
     }
 
     /// Waits until both nodes have written next to nothing for so long. Returns how long they did write.
