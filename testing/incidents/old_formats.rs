@@ -101,7 +101,7 @@ fn start_and_accept(pair: &Pair) {
     pair.a.run("accept", &["--yes"]).ok();
 }
 
-fn opens_whole(commit: &str) {
+fn opens_whole(commit: &str) -> Pair {
     let pair = unpack(commit);
     assert_memos_are_read(&pair);
     assert_eq!(exported(&pair.a), VOLUME);
@@ -119,6 +119,7 @@ fn opens_whole(commit: &str) {
         assert_one(&settled(node), "resolve", json!({"winner": "a", "copy_blocks": 3}));
     }
     pair.a.run("verify", &[]).ok();
+    pair
 }
 
 #[test]
@@ -151,6 +152,20 @@ fn a_write_that_only_memo_6_has_is_put_back_as_store_6_is_converted() {
     opens_whole("e75a101d-gone-back");
 }
 
+#[test]
+fn directories_with_store_7_and_memo_6_open_whole_with_their_map_growth_and_snapshot() {
+    for node in opens_whole("310ae4ea-swept").nodes() {
+        let uri = node.uri().address.export("depot@kept");
+        let mut snapshot = node.connect(&uri, twinvol_rig::PATIENCE).unwrap();
+        assert_eq!(fillings(&snapshot.read(0, 9 * 4096).unwrap()), [1, 2, 2, 1, 1, 1, 1, 1, 0]);
+    }
+}
+
+#[test]
+fn a_write_that_only_memo_6_has_is_put_back_into_store_7() {
+    opens_whole("310ae4ea-gone-back");
+}
+
 fn stays_diverged(commit: &str) {
     const OF_B: [u8; 9] = [1, 2, 2, 1, 1, 1, 1, 5, 0];
     let pair = unpack(&format!("{commit}-diverged"));
@@ -180,4 +195,9 @@ fn diverged_directories_with_stores_4_and_5_keep_their_copy_replica_and_marks() 
 #[test]
 fn diverged_directories_with_store_6_keep_their_copy_replica_and_marks() {
     ["74529b7", "e75a101d"].into_iter().for_each(stays_diverged);
+}
+
+#[test]
+fn diverged_directories_with_store_7_keep_their_copy_replica_and_marks() {
+    stays_diverged("310ae4ea");
 }
