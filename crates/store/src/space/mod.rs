@@ -195,6 +195,10 @@ impl Space {
         self.pools[index_of(pool)].refused.is_some()
     }
 
+    pub(crate) fn is_growing(&self, pool: File) -> bool {
+        self.pools[index_of(pool)].is_growing()
+    }
+
     pub(crate) fn cannot_grow(&self, pool: File) -> bool {
         self.is_tight() || self.pools[index_of(pool)].cautious.is_some()
     }

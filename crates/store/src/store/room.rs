@@ -191,6 +191,9 @@ impl Store {
         }
         let (blocks, is_making_room) = (self.demand.unmet, self.is_making_room());
         self.demand.is_waiting = wanted > 0;
+        if wanted > MAX_UNWRITTEN_BLOCKS as u64 {
+            self.sweep.pace.expect(self.contents.recent.counts.puts + wanted);
+        }
 
         let obtainable = self.demand.obtainable_blocks.unwrap_or(u64::MAX);
         let least = 4 * u64::from(self.tuning.growth_blocks);

@@ -20,7 +20,7 @@ use crate::tuning::Paging;
 use crate::{BlockSet, VersionId};
 
 /// Taking slots from a large set is slow, so they are taken this many at a time.
-const SLOTS_AT_HAND: u64 = 256;
+pub(super) const SLOTS_AT_HAND: u64 = 256;
 
 /// The checksum goes along unchanged, so data that is damaged stays so.
 #[derive(Clone, Copy)]
@@ -66,6 +66,8 @@ pub(super) struct Merger {
     pub(super) freed: Vec<Slot>,
     pub(super) at_hand: Vec<Slot>,
     pub(super) lacks_slots: bool,
+    /// How many of the slots that were kept ready it has used.
+    pub(super) allocated: u64,
     homecomings_left: usize,
     /// The volume is the one that the segment knows, and all younger versions are its branches.
     keeps_items: bool,
@@ -260,6 +262,7 @@ impl Merger {
 
     fn allocate(&mut self, space: &mut Space) -> Option<Slot> {
         self.next_slot(space)?;
+        self.allocated += 1;
         self.at_hand.pop().inspect(|&slot| self.taken.push(slot))
     }
 }

@@ -89,6 +89,8 @@ pub(crate) struct Sweep {
     has_chores: bool,
     /// It leaves the disk to a burst of writes.
     is_yielding: bool,
+    /// It leaves them the spare slots, until there are more.
+    awaits_growth: bool,
     /// Since when writes have waited for a disk that fails to read.
     blind_since: Option<Duration>,
     /// That has lasted too long for more writes to wait.
@@ -177,8 +179,9 @@ impl Sweep {
         self.is_yielding = self.pace.may_yield() && !self.is_hurried() && !is_needed;
         self.choose(parts);
         let rows = self.depth() * ROWS_PER_DEPTH;
-        if let Some(visit) = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging))
-        {
+        let merging = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging));
+        self.awaits_growth = merging.as_ref().is_some_and(|it| it.must_await_growth(parts.space));
+        if let Some(visit) = merging.filter(|_| !self.awaits_growth) {
             visit.merge(rows, parts.contents, (parts.space, parts.deposits), parts.paging)?;
         }
         self.place(parts);
@@ -473,7 +476,8 @@ impl Sweep {
     }
 
     pub(crate) fn deadline(&self, oldest_read: ReadId) -> Option<Duration> {
-        let is_merging = self.visits.values().any(|it| matches!(it.stage, Stage::Merging));
+        let is_merging = !self.awaits_growth
+            && self.visits.values().any(|it| matches!(it.stage, Stage::Merging));
         let writing =
             self.visits.values().filter(|it| may_write(it, oldest_read) && self.allowed() > 0);
         let pieces = writing.filter_map(|it| it.output()?.next_piece());

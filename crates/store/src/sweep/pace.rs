@@ -162,6 +162,11 @@ impl Pace {
         self.peaks.0[0].max(self.peaks.0[1])
     }
 
+    /// A long write comes in pieces, and its slots must not go back between them.
+    pub(crate) fn expect(&mut self, puts: u64) {
+        self.peaks.0[0] = self.peaks.0[0].max(puts);
+    }
+
     /// It may take a whole lap to free any of the log. So under pressure, writes get what is left at
     /// the rate at which the lap goes on, and do not use it up and then all stop.
     pub(crate) fn moved(&mut self, blocks: usize, puts: u64) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::merge::Merger;
+use super::merge::{Merger, SLOTS_AT_HAND};
 use super::output::Output;
 use crate::ReadId;
 use crate::contents::Contents;
@@ -141,7 +141,11 @@ impl Visit {
     ) -> Result<(), DiskError> {
         const ROWS_FOR_A_SLICE: usize = 16;
         let recent = &contents.recent;
-        while rows_left > 0 && !self.has_merged_enough(contents, paging) {
+        let enough_slots = self.merger.allocated + SLOTS_AT_HAND;
+        while rows_left > 0
+            && self.merger.allocated < enough_slots
+            && !self.has_merged_enough(contents, paging)
+        {
             let (segment, bodies) = &self.old[self.current()];
             let rest = self.next..recent.bucket_of(self.next).blocks.end.min(segment.blocks.end);
             let key = segment.keys[segment.pages_of(&rest)].first();
@@ -225,6 +229,11 @@ impl Visit {
     /// If it has an errand, the block up to which that is done.
     pub(super) fn errand_reached(&self) -> Option<u32> {
         self.merger.errand.map(|it| if it.most == 0 { it.from } else { self.next })
+    }
+
+    /// Its blocks keep their claims until it ends, so each slot that it takes is one fewer for new writes.
+    pub(super) fn must_await_growth(&self, space: &Space) -> bool {
+        self.merger.allocated >= SLOTS_AT_HAND && space.is_growing(File::Blocks)
     }
 
     pub(super) fn lacks_slots(&self) -> bool {

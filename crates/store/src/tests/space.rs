@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::rig::{Rig, data};
 use crate::disk::{Disk, File, Op};
-use crate::{Mark, Record, Tuning, offset_of};
+use crate::{Mark, Record, Room, Tuning, offset_of};
 
 fn trim(rig: &mut Rig, blocks: impl Into<crate::BlockSet>) {
     let version = rig.store.contents().volume();
@@ -153,4 +153,36 @@ fn a_store_sleeps_while_a_large_record_waits_for_room_in_the_log() {
     assert!(rig.store.blocked_by().is_some());
     rig.disk.capacity = None;
     rig.commit();
+}
+
+#[test]
+fn no_write_waits_for_slots_while_a_large_visit_has_taken_its_own() {
+    let (mut rig, value) = (Rig::new(1 << 30, Tuning::default()), data(1));
+    let volume = rig.store.contents().volume();
+    rig.pass(Duration::from_secs(1));
+    while rig.store.contents.used_slots() < 10_000 {
+        assert!(rig.has_room(50));
+        for _ in 0..50 {
+            rig.store.write(volume, rig.rng.u32(..1 << 30), value.clone(), Mark::Common);
+        }
+        rig.now += Duration::from_millis(10);
+        // The loop has many turns while the disk does one thing.
+        for _ in 0..4 {
+            (0..8).for_each(|_| rig.poll());
+            assert_eq!(rig.store.room(1), Room::Yes, "after {:?}", rig.now);
+            rig.pass(Duration::ZERO);
+        }
+    }
+}
+
+#[test]
+fn a_long_write_keeps_its_slots_from_one_piece_to_the_next() {
+    let mut rig = Rig::new(1 << 20, Tuning::default());
+    assert!(rig.has_room(8192));
+    let reserved = rig.disk.image(File::Blocks).allocated.len();
+    rig.write((0..64).map(|block| (block, 1)));
+    rig.pass(Duration::from_secs(1));
+    assert!(rig.disk.image(File::Blocks).allocated.len() >= reserved);
+    rig.pass(Duration::from_secs(40));
+    assert!(rig.disk.image(File::Blocks).allocated.len() < reserved);
 }
