@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::fs::{Advice, AtFlags, IFlags, OFlags, SeekFrom, StatxFlags};
 use twinvol_store::disk::{Disk, DiskError, File, LOG_WRITERS, Op, Outcome};
 
+use super::allocate::allocate;
 use super::buffer::Pool;
 use super::identity::{STANDS_FOR, identity, identity_of, is_copy, nanos};
 use super::job::{Call, Job, Progress, disk_error};
@@ -281,7 +282,7 @@ impl Files {
                 }
                 Call::Sync => file.sync_data().map(|()| 0),
                 Call::Allocate { mode, offset, bytes } => {
-                    rustix::fs::fallocate(file, mode, offset, bytes).map(|()| 0).map_err(Into::into)
+                    allocate(file, mode, offset, bytes).map(|()| 0)
                 }
             };
             progress = job.advance(result);

@@ -3,6 +3,7 @@
 //! [`Files`] runs them one at a time, for formatting, recovery and export. An [`Engine`] runs
 //! many at once, for the event loop.
 
+mod allocate;
 mod buffer;
 mod choice;
 mod extents;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use mio::Waker;
 use twinvol_store::disk::File;
 
+pub(crate) use self::allocate::is_in_memory;
 pub use self::choice::DiskEngine;
 pub use self::extents::{shared_ranges, shared_within};
 pub use self::files::changed_at;
@@ -36,11 +38,6 @@ pub fn engine(files: Files, waker: Arc<Waker>) -> io::Result<Engine> {
     let batching =
         if is_in_memory(files.get(File::Blocks)) { Batching::InTurn } else { Batching::Ring };
     Engine::start(files, waker, batching)
-}
-
-/// A ring would only hand its transfers to another thread.
-pub(crate) fn is_in_memory(file: &std::fs::File) -> bool {
-    rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == nix::libc::TMPFS_MAGIC)
 }
 
 #[cfg(test)]
