@@ -213,6 +213,13 @@ impl Depot {
         Ok([&a, &b].map(|it| (it.f_bavail * it.f_frsize) >> u8::from(a.f_fsid == b.f_fsid)))
     }
 
+    /// By how much a's files are longer than the volume. They never shrink, so that is their peak.
+    pub(crate) fn percent_beyond_size(&self) -> f64 {
+        let files = self.pair.a.files().into_iter().filter_map(|it| it.metadata().ok());
+        let bytes: u64 = files.map(|it| it.len()).sum();
+        100.0 * bytes as f64 / self.pair.a.settings.size_bytes as f64 - 100.0
+    }
+
     /// Waits until both nodes have written next to nothing for so long. Returns how long they did write.
     pub(crate) fn rest(&self, quiet: Duration) -> Duration {
         let written = || self.pair.nodes().map(|it| it.count("disk_written_bytes_total") >> 20);

@@ -72,6 +72,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         if has(Case::Meeting) {
             meeting(args, &depot, sheet)?;
         }
+        sheet.key(super::lived_in::BEYOND_SIZE, depot.percent_beyond_size());
     }
     if has(Case::Diff) {
         diff(size_bytes, &forged(Split::Both)?, &mut report.sheet(&subject.name, "large, diff"))?;

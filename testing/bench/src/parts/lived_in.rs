@@ -21,6 +21,7 @@ pub(crate) const P99_RATIO: Measure = Lower("p99 / fresh");
 pub(crate) const P999_RATIO: Measure = Lower("p99.9 / fresh");
 pub(crate) const COLD_RATIO: Measure = Lower("a cold read / the disk's own");
 pub(crate) const IDLE_BYTES: Measure = Lower("bytes that an idle, full node writes in 3 s");
+pub(crate) const BEYOND_SIZE: Measure = Lower("the files beyond the volume's size, %");
 const CHECKED_BLOCKS: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -135,6 +136,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     cold_reads(&depot, sheet)?;
     args.loads.run("lived-in", &depot, subject, sheet)?;
     sheet.key(Lower("peak RSS, lived-in and level, MiB"), depot.peak_rss_mib());
+    sheet.key(BEYOND_SIZE, depot.percent_beyond_size());
     for case in &args.loads.loads {
         for (of, ratio) in [(P99, P99_RATIO), (P999, P999_RATIO)] {
             let figure = |volume| report.latest(&subject.name, table, &case.row(volume), of);

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     #[arg(long, value_delimiter = ',', default_value = "1,2")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=2))]
     pub sides: Vec<u8>,
-    /// Forge the whole map of 4 TiB too. There is then no second cut
+    /// Forge the whole map of 4 TiB too
     #[arg(long)]
     pub mapped: bool,
     /// Merge too, which takes minutes at 500 million
@@ -60,7 +60,13 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             for (number, occasion) in (0..).zip(OCCASIONS) {
                 match occasion {
                     _ if args.only && occasion != "merge" => continue,
-                    "second cut" if args.mapped => continue,
+                    // Only a small store can be forged, so the map comes with the second cut.
+                    "second cut" if args.mapped => {
+                        drop(depot.take());
+                        let depot = depot.insert(subject.depot(VOLUME_BYTES, bytes)?);
+                        cut(depot, &Args { mapped: false, ..args.clone() }, millions, writers, 0)?;
+                        meet(depot, writers, 0, &row(millions, sides, "no map"), sheet)?;
+                    }
                     "merge" if !args.merge || sides == 1 => continue,
                     "flap" | "second cut" => {}
                     _ => {
