@@ -313,7 +313,7 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     if is_cold {
         setup.config.store.paging.cached_pages = 0;
     }
-    if DEPOSIT_SEEDS.contains(&seed) {
+    if DEPOSIT_SEEDS.contains(&seed) || (ORDERING_SEEDS.contains(&seed) && seed % 8 >= 4) {
         let paging = &mut setup.config.store.paging;
         (paging.least_deposits, paging.deposits_per_page) =
             pick(&mut rng, &[(0, 0), (0, 0), (2, 0), (1, 1)]);
