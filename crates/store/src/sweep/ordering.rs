@@ -14,6 +14,7 @@ use crate::contents::recent::ALL_BLOCKS;
 use crate::disk::File;
 use crate::entry::narrow;
 use crate::format::RING_START;
+use crate::tuning::Paging;
 
 /// It begins once the volume lies in runs shorter than this.
 const LEAST_RUN_BLOCKS: u64 = 16;
@@ -36,6 +37,10 @@ pub(crate) struct Ordering {
     next_look: Duration,
     /// The length of the next window, and so how many spare slots it would like.
     wish: u64,
+    /// A window has left the disk too full. It does not try again before this time, and wishes for nothing.
+    rests_until: Option<Duration>,
+    /// Each rest is twice as long as the last, until a window is done.
+    last_rest: Duration,
 }
 
 pub(super) enum Step {
@@ -47,7 +52,7 @@ impl Ordering {
     /// `obtainable`: what it may take of the disk.
     pub(crate) fn slots_wanted(&mut self, contents: &Contents, obtainable: u64, least: u64) -> u64 {
         let share = (contents.used_slots() / WINDOWS[0]).max(least).min(obtainable);
-        self.wish = contents.frontier.map_or(0, |_| share);
+        self.wish = contents.frontier.filter(|_| self.rests_until.is_none()).map_or(0, |_| share);
         self.wish
     }
 
@@ -55,6 +60,7 @@ impl Ordering {
     pub(super) fn next(&mut self, parts: &mut Parts) -> Option<Step> {
         let Parts { contents, paging, space, .. } = parts;
         let Some(frontier) = contents.frontier else { return self.look(parts) };
+        self.rests_until.take_if(|until| parts.now >= *until);
         let spare = space.spare_slots();
         self.phase = match self.phase {
             Phase::Waiting => {
@@ -73,7 +79,8 @@ impl Ordering {
             Phase::Cleared(_) => Phase::Visiting(Task::Fill, frontier.block),
             Phase::Visiting(Task::Fill, block) if block == u32::MAX || space.is_window_full() => {
                 let next = Frontier { block, slot: space.window().end };
-                self.pause(parts);
+                self.end_window(parts);
+                self.last_rest = Duration::ZERO;
                 return Some(Step::Log(Change::Ordered((block < u32::MAX).then_some(next))));
             }
             Phase::Visiting(task, from) => {
@@ -102,6 +109,15 @@ impl Ordering {
 
     /// Gives the window up. It will begin again at the frontier.
     pub(super) fn pause(&mut self, parts: &mut Parts) {
+        if !matches!(self.phase, Phase::Waiting) {
+            let Paging { tidy_after, scrub_lap, .. } = *parts.paging;
+            self.last_rest = (2 * self.last_rest).clamp(tidy_after, scrub_lap);
+            self.rests_until = Some(parts.now + self.last_rest);
+        }
+        self.end_window(parts);
+    }
+
+    fn end_window(&mut self, parts: &mut Parts) {
         self.phase = Phase::Waiting;
         parts.space.set_window(0..0);
     }

@@ -301,6 +301,11 @@ fn a_store_with_deposits_agrees_with_its_model_through_crashes_rot_and_full_disk
 }
 
 #[test]
+fn ordering_does_not_begin_again_for_ever_on_a_nearly_full_disk() {
+    [1_000_001_664, 1_000_002_654].into_iter().for_each(|seed| _ = run(seed));
+}
+
+#[test]
 fn breaking_any_rule_of_the_paged_store_fails_the_model() {
     use Rule::*;
     let notice = |rule, first: u64| {
