@@ -48,6 +48,23 @@ These were switched within one run on one lived-in pair, quiet, for 4 s each or 
 A lap of 20 s in place of 10, on a busy 2 GiB with a database's traffic, wrote 10,217 bytes a write against 10,769, with a p99 of 3.5 ms against 3.0. It was not kept.
 A log of 1/64 of the data would save 0.08 bytes a byte by arithmetic, for 15 MiB more memory, and was not built.
 
+## Waiting for growth
+
+A database's traffic once stalled for 0.6 s. The guess was one large `fallocate` that held the file. [A probe](../experiments/sweep-probe.patch) that names each slow call, and each reason for "later", showed two causes: [N421](bugs/N421-writes-wait-for-new-slots.md).
+
+| A fresh pair, b on tmpfs, quiet, 20 s | Commits of b over 5 ms | The wait for slots, ms | p99 | Longest |
+|---|---|---|---|---|
+| Before, two runs | 261; 154 | 67; 77 | 36; 29 | 85; 112 |
+| Reserving in pieces, alone | 9 | 190 | 145 | 221 |
+
+So the guessed fix made it worse: pieces are slower, and the longest wait was for the slots themselves.
+
+| To end that wait | |
+|---|---|
+| Let a visit's slots count towards its blocks' claims | A trim can end a claim meanwhile. A full disk might then take a block that it has no slot for. Not built |
+| Keep as many more ready as visits can take | Built. It nearly doubles the spare slots, and so moved the point at which a disk is full in several tests |
+| **The visit waits while the slots grow** | Costs no space |
+
 ## Putting a volume in order
 
 Every depot's volume will be a converted one. So is any that was first written at random.
@@ -59,7 +76,10 @@ Every depot's volume will be a converted one. So is any that was first written a
 | **Close up, a window at a time** | Works in the slots that there are, and with whatever room there is. Each block moves twice, and each window costs a lap of the map |
 
 Each segment counts its *breaks*, so nothing has to tell the store that it was converted. All that is recorded is the frontier, once for each window.
-Half of the store's model runs have it on. Their 1,200 seeds pass. The simulator's stores are too small to set it off.
+Half of the store's model runs have it on, and found [N420](bugs/N420-ordering-begins-again-for-ever.md).
+The simulator's seeds from 11,000,000,000,000 on scatter the volume first, and about one start in nine then finds it half ordered. Of 6,000, none was grave. Four were lesser, and the three that were shrunk need no ordering.
+`twinvol-drill converted` has 0.1.0 write 320 MiB at random, and cuts the real power while that is converted and ordered, with a snapshot and without the peer.
+On ext4 and XFS, each roomy and with 40 MiB free, 144 power losses in the sweep left every block right.
 
 A pair of 1 GiB that 0.1.0 had overwritten twice read 253 MiB/s just after its conversion. It was in order about 40 s later, and read 1,150, against 993 when fresh. That is one loaded run. A volume of 4 TiB was not timed.
 
