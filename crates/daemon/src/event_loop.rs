@@ -267,11 +267,7 @@ impl EventLoop {
         loop {
             let timeout = deadline.saturating_sub(self.now());
             self.waiter.note_load(self.node.writes_in_flight());
-            let spin = !self.lifeline.as_ref().is_some_and(Lifeline::is_real_time);
-            let gathered = self.waiter.wait(&mut self.poll, timeout, spin).and_then(|slept| {
-                self.lifeline.iter_mut().for_each(|lifeline| lifeline.give_way(slept));
-                self.gather()
-            });
+            let gathered = self.waiter.wait(&mut self.poll, timeout).and_then(|()| self.gather());
             let now = gathered.context("cannot wait for events")?;
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Events, Poll};
 use twinvol_host::system::clock::Moment;
-use twinvol_host::system::vigil;
+use twinvol_host::system::vigil::{self, Courtesy, Yields};
 
 /// With fewer cores than this, the core is better left to the client and to the kernel's workers.
 const MIN_CORES: usize = 4;
@@ -19,6 +19,10 @@ const MIN_CORES: usize = 4;
 const MIN_CORES_FOR_VIGIL: usize = 8;
 /// It looks so many times as long for the end of a write, since that is sure to come.
 const FOR_A_WRITE: u32 = 3;
+
+/// With such breaks between writes, every thread is asleep when one comes. Looking would then add a
+/// third to its CPU time, and take only a fifth off its wait.
+const LONG_BREAK: Duration = Duration::from_millis(3);
 
 /// Writes in flight, on average.
 const CROWD: f32 = 4.0;
@@ -41,7 +45,7 @@ pub(super) struct Waiter {
     /// The longest that it looks before it sleeps.
     busy_poll: Duration,
     /// The operator has set that, and so wants it to look under any load.
-    looks_in_crowd: bool,
+    looks_under_any_load: bool,
     /// Moving averages, without writes in flight and with some. While waits are long, or the scheduler
     /// makes them so, it does not look.
     usual_waits: [Duration; 2],
@@ -49,7 +53,11 @@ pub(super) struct Waiter {
     has_writes: bool,
     /// A moving average over the turns.
     writes_in_flight: f32,
+    /// When the last write ended, and a moving average of the time from then until the next.
+    idle_since: Instant,
+    usual_break: Duration,
     cores: usize,
+    courtesy: Courtesy,
 }
 
 impl Waiter {
@@ -60,11 +68,14 @@ impl Waiter {
             looked: Duration::ZERO,
             quiet: Duration::ZERO,
             busy_poll: Duration::ZERO,
-            looks_in_crowd: false,
+            looks_under_any_load: false,
             usual_waits: Default::default(),
             only_sleeps_until: Instant::now(),
             has_writes: false,
             writes_in_flight: 0.0,
+            idle_since: Instant::now(),
+            usual_break: LONG_BREAK,
+            courtesy: Courtesy::default(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
         };
         waiter.set_busy_poll(busy_poll);
@@ -73,7 +84,8 @@ impl Waiter {
 
     pub(super) fn set_busy_poll(&mut self, busy_poll: Option<Duration>) {
         let default = Duration::from_micros(if self.cores < MIN_CORES { 0 } else { 200 });
-        (self.busy_poll, self.looks_in_crowd) = (busy_poll.unwrap_or(default), busy_poll.is_some());
+        (self.busy_poll, self.looks_under_any_load) =
+            (busy_poll.unwrap_or(default), busy_poll.is_some());
         self.usual_waits = [self.busy_poll; 2];
     }
 
@@ -87,7 +99,14 @@ impl Waiter {
     }
 
     pub(super) fn note_load(&mut self, writes_in_flight: usize) {
+        let had_writes = self.has_writes;
         self.has_writes = writes_in_flight > 0;
+        if had_writes && !self.has_writes {
+            self.idle_since = Instant::now();
+        } else if self.has_writes && !had_writes {
+            let this_break = self.idle_since.elapsed().min(4 * LONG_BREAK);
+            self.usual_break = (self.usual_break * 7 + this_break) / 8;
+        }
         self.writes_in_flight += (writes_in_flight as f32 - self.writes_in_flight) / 32.0;
     }
 
@@ -98,44 +117,42 @@ impl Waiter {
     fn time_to_look(&self, has_writes: bool) -> Duration {
         let longest = self.busy_poll * if has_writes { FOR_A_WRITE } else { 1 };
         let is_worth_it = self.usual_waits[usize::from(has_writes)] < longest
-            && (self.looks_in_crowd || !self.is_crowded());
+            && (self.looks_under_any_load
+                || !(self.is_crowded() || self.usual_break >= LONG_BREAK));
         if is_worth_it { longest } else { Duration::ZERO }
     }
 
-    /// Returns for how long it slept. A real-time thread yields to nobody, so it may not `spin`.
-    pub(super) fn wait(
-        &mut self,
-        poll: &mut Poll,
-        timeout: Duration,
-        spin: bool,
-    ) -> io::Result<Duration> {
+    pub(super) fn wait(&mut self, poll: &mut Poll, timeout: Duration) -> io::Result<()> {
         let start = Instant::now();
         if let Some(took) = vigil::take_slow_yield() {
             let until = self.only_sleeps_until.max(start) + took.min(REMITTED) * ABSTINENCE;
             self.only_sleeps_until = until.min(start + REMITTED + LONGEST_ABSTINENCE);
         }
-        let spin = spin && start + REMITTED >= self.only_sleeps_until;
+        let spin = start + REMITTED >= self.only_sleeps_until;
+        vigil::note_free_cores(spin && self.cores >= MIN_CORES);
         let look_for = if spin { self.time_to_look(self.has_writes) } else { Duration::ZERO };
         let keeps_vigil =
             spin && self.cores >= MIN_CORES_FOR_VIGIL && !self.time_to_look(true).is_zero();
         // It always looks before it sleeps, so that what wakes it is dated after the last turn.
         self.look(poll, Duration::ZERO)?;
-        while self.events.is_empty()
+        let mut yields = Yields::default();
+        while self.events.is_empty() && start.elapsed() < look_for.min(timeout) {
+            yields.give_way();
+            self.look(poll, Duration::ZERO)?;
+        }
+        drop(yields);
+        if self.events.is_empty()
             && let Some(left) = timeout.checked_sub(start.elapsed())
         {
-            if start.elapsed() >= look_for {
-                vigil::keep(false);
-                // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
-                self.look(poll, left)?;
-                break;
-            }
-            vigil::give_way();
-            self.look(poll, Duration::ZERO)?;
+            vigil::keep(false);
+            // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
+            self.look(poll, left)?;
         }
         vigil::keep(keeps_vigil);
         let usual = &mut self.usual_waits[usize::from(self.has_writes)];
         *usual = (*usual * 15 + start.elapsed().min(8 * self.busy_poll)) / 16;
-        Ok(start.elapsed().saturating_sub(look_for))
+        self.courtesy.show(start.elapsed());
+        Ok(())
     }
 
     pub(super) fn look(&mut self, poll: &mut Poll, sleep: Duration) -> io::Result<()> {

@@ -83,7 +83,7 @@ impl Ring {
     }
 
     fn finish(&mut self, files: &Files, mut job: Job) -> Outcome {
-        if let Some(file) = files.locked_for(&job).filter(|_| vigil::is_kept())
+        if let Some(file) = files.locked_for(&job).filter(|_| vigil::wants_ring())
             && let Call::Write { offset, from, flags: ReadWriteFlags::DSYNC } = job.next_call()
         {
             let result = self.write_durably(file, from, offset);

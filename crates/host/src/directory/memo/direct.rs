@@ -44,7 +44,7 @@ impl PageWriter {
             aligned(&mut self.memory, &Vec::from_iter(pages.iter().map(|(_, page)| &page[..])));
         let written = fcntl_setfl(file, OFlags::DIRECT).and_then(|()| match &mut self.ring {
             // Only for the write, since a sync that hangs must not keep the next daemon out.
-            Some(ring) if vigil::is_kept() && file.try_lock().is_ok() => {
+            Some(ring) if vigil::wants_ring() && file.try_lock().is_ok() => {
                 let written = ring.write_durably(file, bytes, at);
                 let errno = |error| Errno::from_io_error(&error).unwrap_or(Errno::IO);
                 file.unlock().and(written).map_err(errno)
