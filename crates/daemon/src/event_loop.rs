@@ -739,6 +739,9 @@ impl EventLoop {
     fn tend_lifeline(&mut self, used_bytes: u64) {
         let is_needed = self.supervisor.is_there() && self.clients.has_local_writer();
         self.disk.keep_all_threads(is_needed);
+        if is_needed {
+            self.link.hire_courier(self.poll.registry());
+        }
         match &mut self.lifeline {
             _ if !is_needed => self.lifeline = None,
             Some(lifeline) => lifeline.suit_store_of(used_bytes),

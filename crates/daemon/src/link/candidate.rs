@@ -120,7 +120,16 @@ impl Candidate {
     pub(super) fn into_connection(self) -> Connection {
         let peer_key = self.peer_key().expect("it has been chosen");
         let Candidate { token, stream, inbox, address, .. } = self;
-        Connection { token, stream, inbox, address, peer_key, next_peer_key: None, failure: None }
+        Connection {
+            token,
+            stream,
+            inbox,
+            address,
+            peer_key,
+            next_peer_key: None,
+            has_heard: false,
+            failure: None,
+        }
     }
 
     pub(super) fn peer_key(&self) -> Option<PublicKey> {

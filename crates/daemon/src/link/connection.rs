@@ -20,6 +20,8 @@ pub(super) struct Connection {
     pub(super) peer_key: PublicKey,
     /// A new key that the peer has proved on this connection, until it is trusted here.
     pub(super) next_peer_key: Option<PublicKey>,
+    /// Something arrived while it was lent, and [`Self::read`] has yet to say so.
+    pub(super) has_heard: bool,
     /// Found while sending; reported after what had already arrived.
     pub(super) failure: Option<io::Error>,
 }
@@ -47,6 +49,7 @@ impl Connection {
 
     pub(super) fn has_work(&self) -> bool {
         self.failure.is_some()
+            || self.has_heard
             || self.stream.is_readable()
             || !self.inbox.is_empty()
             || (self.stream.is_writable() && self.stream.has_backlog())
@@ -57,7 +60,20 @@ impl Connection {
         let Connection { stream, inbox, failure, .. } = self;
         let outcome = stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other));
         let has_read = outcome.map_err(|error| failure.get_or_insert(error)).is_ok_and(|it| it > 0);
-        has_read || !inbox.is_empty()
+        std::mem::take(&mut self.has_heard) || has_read || !inbox.is_empty()
+    }
+
+    /// See [`Stream::lend`].
+    pub(super) fn lend(&mut self) -> Connection {
+        let (stream, inbox) = (self.stream.lend(), std::mem::take(&mut self.inbox));
+        Connection { stream, inbox, has_heard: false, failure: None, ..*self }
+    }
+
+    pub(super) fn take_back(&mut self, mut lent: Connection) {
+        lent.inbox.put_first(&mut std::iter::from_fn(|| self.inbox.pop()).collect());
+        (self.stream, self.inbox, self.has_heard) = (lent.stream, lent.inbox, lent.has_heard);
+        self.failure = self.failure.take().or(lent.failure);
+        self.stream.assume_readable();
     }
 
     /// Frames are cut and encrypted only when the socket has room, so that a more urgent message

@@ -57,6 +57,17 @@ pub enum Received {
     Message(Bytes),
 }
 
+impl Received {
+    /// About as many as it took on the link.
+    pub(super) fn bytes(&self) -> usize {
+        HEADER_BYTES
+            + match self {
+                Received::Signal(_) => 0,
+                Received::KeyProof(bytes) | Received::Message(bytes) => bytes.len(),
+            }
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
     #[error("the other node sent a malformed frame ({0:02x?})")]
@@ -84,6 +95,15 @@ impl Outbox {
         let queue = &mut self.lanes[lane as usize];
         queue.unsent.push_back(parts.iter().map(Bytes::len).sum());
         queue.parts.extend(parts.into_iter().filter(|part| !part.is_empty()));
+    }
+
+    /// Takes over all of a later one. If that has begun a message, this one is empty.
+    pub(super) fn append(&mut self, later: &mut Outbox) {
+        self.own.append(&mut later.own);
+        for (queue, later) in self.lanes.iter_mut().zip(&mut later.lanes) {
+            queue.parts.append(&mut later.parts);
+            queue.unsent.append(&mut later.unsent);
+        }
     }
 
     pub fn push_signal(&mut self, signal: Signal) {
@@ -193,6 +213,12 @@ impl Inbox {
             }
         }
         Ok(())
+    }
+
+    /// These were received before any that it has.
+    pub(super) fn put_first(&mut self, earlier: &mut VecDeque<Received>) {
+        earlier.append(&mut self.received);
+        std::mem::swap(&mut self.received, earlier);
     }
 
     pub fn pop(&mut self) -> Option<Received> {

@@ -15,6 +15,7 @@ use twinvol_mirror::{Event, Lane, LinkId};
 
 use super::candidate::{Layout, out_of_turn};
 use super::connection::{Connection, LinkName};
+use super::courier::{Courier, Loan, Traffic};
 use super::frame::{Inbox, MAX_FRAME_BYTES, Outbox, Received, Signal};
 use super::key_proof;
 use super::paths::Paths;
@@ -34,6 +35,9 @@ pub(super) struct Live {
     /// By path.
     pub(super) connections: Vec<Option<Connection>>,
     several: Option<Box<Several>>,
+    /// While the courier has the only connection.
+    loan: Option<Loan>,
+    traffic: Traffic,
     pub(super) outbox: Outbox,
     pub(super) since: Duration,
     last_read: Duration,
@@ -72,6 +76,8 @@ impl Live {
             layout,
             connections: (0..layout.paths).map(|_| None).collect(),
             several,
+            loan: None,
+            traffic: Traffic::default(),
             outbox: Outbox::default(),
             since: now,
             last_read: now,
@@ -84,12 +90,34 @@ impl Live {
     }
 
     pub(super) fn add(&mut self, path: usize, connection: Connection) {
+        self.end_loan();
         if let Some(several) = &mut self.several {
             let tcp = TcpInfo::of(connection.stream.socket()).unwrap_or_default();
             several.paths.open(path, tcp.least_round_trip);
         }
         if let Some(old) = self.connections[path].replace(connection) {
             old.stream.reset();
+        }
+    }
+
+    pub(super) fn wants_courier(&mut self, now: Duration) -> bool {
+        let [Some(only)] = &self.connections[..] else { return false };
+        self.loan.is_none()
+            && self.traffic.is_heavy(now, only)
+            && only.failure.is_none()
+            && !only.has_heard
+    }
+
+    pub(super) fn lend_to(&mut self, courier: &Courier) {
+        if let ([Some(only)], None) = (&mut self.connections[..], &self.loan) {
+            self.loan = courier.borrow(only).ok().inspect(|loan| loan.post(&mut self.outbox));
+        }
+    }
+
+    /// It must come before anything but a plain message is done with the connection.
+    pub(super) fn end_loan(&mut self) {
+        if let Some(loan) = self.loan.take() {
+            loan.end(self.connections[0].as_mut().expect("it was lent"), &mut self.outbox);
         }
     }
 
@@ -109,6 +137,7 @@ impl Live {
 
     /// A proof holds for one connection, so each gets its own.
     pub(super) fn prove_key(&mut self, key: &SecretKey, waiter: Waiter) {
+        self.end_loan();
         for connection in self.connections.iter().flatten() {
             self.outbox.push_key_proof(key_proof::make(connection.tls(), key));
             self.unnoted_proofs.push_back(None);
@@ -129,6 +158,7 @@ impl Live {
         match &self.several {
             _ if has_work => Duration::ZERO,
             Some(several) => several.paths.deadline(has_room),
+            None if self.loan.is_some() => self.last_read + STALE_READINESS,
             None => Duration::MAX,
         }
     }
@@ -141,14 +171,7 @@ impl Live {
         deliver: &mut impl FnMut(Event),
     ) -> io::Result<()> {
         let is_stale = now > std::mem::replace(&mut self.last_read, now) + STALE_READINESS;
-        let mut has_heard = false;
-        for connection in self.connections.iter_mut().flatten() {
-            if is_stale {
-                connection.stream.assume_readable();
-            }
-            has_heard |= connection.read(scratch);
-        }
-        if has_heard {
+        if self.read(is_stale, scratch) {
             self.last_heard = now;
             deliver(Event::Heard(self.id));
         }
@@ -165,6 +188,24 @@ impl Live {
         }
         self.close_failed(now);
         self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether anything has arrived.
+    fn read(&mut self, is_stale: bool, scratch: &mut [u8]) -> bool {
+        if let (Some(loan), Some(only)) = (&self.loan, &mut self.connections[0])
+            && let Some(has_heard) = loan.collect(only, STALE_READINESS)
+        {
+            return has_heard;
+        }
+        self.end_loan();
+        let mut has_heard = false;
+        for connection in self.connections.iter_mut().flatten() {
+            if is_stale {
+                connection.stream.assume_readable();
+            }
+            has_heard |= connection.read(scratch);
+        }
+        has_heard
     }
 
     fn unwrap_records(&mut self, now: Duration) -> io::Result<()> {
@@ -187,6 +228,7 @@ impl Live {
     }
 
     fn note_key(&mut self, proof: &[u8], trusted: &[PublicKey]) -> io::Result<()> {
+        self.end_loan();
         for connection in self.connections.iter_mut().flatten() {
             match key_proof::check(connection.tls(), proof) {
                 Ok(key) => connection.next_peer_key = Some(key),
@@ -216,6 +258,9 @@ impl Live {
 
     /// One write on each connection that has something to send.
     pub(super) fn send(&mut self, staging: &mut Vec<u8>, take: impl Fn(&mut Outbox, &mut Vec<u8>)) {
+        if let Some(loan) = &self.loan {
+            return loan.post(&mut self.outbox);
+        }
         for (path, connection) in self.connections.iter_mut().enumerate() {
             let Some(connection) = connection else { continue };
             connection.send(staging, |staging| {

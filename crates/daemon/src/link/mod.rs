@@ -5,6 +5,7 @@
 mod blip;
 mod candidate;
 mod connection;
+mod courier;
 mod delivery;
 mod dialler;
 pub mod frame;
@@ -38,6 +39,7 @@ use twinvol_mirror::{Delivery, Event, Lane, LinkId, Periods};
 use self::blip::Blip;
 use self::candidate::Choice;
 pub(crate) use self::candidate::Wish;
+use self::courier::Courier;
 use self::delivery::Deliveries;
 use self::dialler::Dialler;
 use self::frame::Outbox;
@@ -48,6 +50,8 @@ use crate::token;
 /// A turn has room for a megabyte.
 const WRITES_PER_TURN: usize = 16;
 
+const MIN_CORES_FOR_COURIER: usize = 4;
+
 /// A lost link is redialled at once, unless this many in a row have been this brief.
 const MAX_BRIEF_LINKS: u32 = 3;
 const BRIEF: Duration = Duration::from_millis(100);
@@ -57,6 +61,10 @@ const SILENCE_OF_A_BUSY_LINK: Duration = Duration::from_millis(20);
 pub(crate) struct Link {
     rendezvous: Rendezvous,
     live: Option<Live>,
+    /// Once it has been needed, on a machine with a core for it.
+    courier: Option<Courier>,
+    cores: usize,
+    waker: Arc<Waker>,
     last_id: LinkId,
     brief_links: u32,
     deliveries: Deliveries,
@@ -86,6 +94,9 @@ impl Link {
         Ok(Link {
             rendezvous: Rendezvous::new(credentials, routes, token::LINKS, periods.handshake()),
             live: None,
+            courier: None,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            waker,
             last_id: 0,
             brief_links: 0,
             deliveries: Deliveries::default(),
@@ -143,6 +154,9 @@ impl Link {
         registry: &Registry,
         scratch: &mut [u8],
     ) -> Option<Event> {
+        if self.live.as_mut().is_some_and(|live| live.wants_courier(now)) {
+            self.lend(registry);
+        }
         let wish = if self.live.is_none() { wish } else { Wish::None };
         routes::watch(&mut self.rendezvous.routes, now, self.live.as_ref());
         let chosen = self.rendezvous.advance(now, wish, self.live.as_ref(), registry, scratch);
@@ -167,6 +181,20 @@ impl Link {
         self.deliveries.look(&connection, None);
         self.live = Some(Live::new(now, self.last_id, connection, layout));
         Some(Event::LinkUp(self.last_id))
+    }
+
+    /// A new thread takes new memory, so a node that may run short of that calls this ahead.
+    pub(crate) fn hire_courier(&mut self, registry: &Registry) {
+        if self.courier.is_none() && self.cores >= MIN_CORES_FOR_COURIER {
+            self.courier = Courier::hire(registry, self.waker.clone()).ok();
+        }
+    }
+
+    fn lend(&mut self, registry: &Registry) {
+        self.hire_courier(registry);
+        if let (Some(live), Some(courier)) = (&mut self.live, &self.courier) {
+            live.lend_to(courier);
+        }
     }
 
     pub(crate) fn receive(
@@ -233,6 +261,7 @@ impl Link {
     pub(crate) fn reset(&mut self, now: Duration, id: LinkId) {
         let Some(mut live) = self.live.take_if(|live| live.id == id) else { return };
         self.blip = Blip::default();
+        live.end_loan();
         // A goodbye spares the peer a wait, unless it is lost.
         live.send(&mut self.staging, |outbox, staging| outbox.take_control(staging, WRITE_BYTES));
         live.in_use().and_then(|connection| self.deliveries.look(connection, None));

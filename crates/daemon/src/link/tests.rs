@@ -345,3 +345,56 @@ fn a_connection_that_backs_off_on_a_working_path_counts_as_heard_once_and_a_paus
         assert_eq!(heard, u8::from(is_deaf));
     }
 }
+
+impl End {
+    /// Whatever the traffic, and on any machine.
+    fn lend(&mut self) {
+        self.link.cores = MIN_CORES_FOR_COURIER;
+        self.link.lend(self.poll.registry());
+        assert!(self.live().in_use().unwrap().stream.tls().is_none());
+    }
+}
+
+#[test]
+fn each_lane_keeps_its_order_however_often_the_courier_takes_and_returns_the_connection() {
+    let [key_a, key_b] = keys();
+    let (mut a, mut b) = linked(&key_a, &key_b);
+    [&mut a, &mut b].into_iter().for_each(|end| end.messages.clear());
+    let (lanes, mut sent) = ([Lane::Control, Lane::Writes, Lane::Bulk], Vec::new());
+    for index in 0..400_usize {
+        let (lane, length) = (lanes[index % 3], [1, 500, 9000, 20, 150_000][index % 5]);
+        let message = [&[lane as u8][..], &index.to_le_bytes().repeat(length)].concat();
+        sent.push(Bytes::from(message));
+        for (end, period) in [(&mut a, 7), (&mut b, 11)] {
+            end.link.queue(1, lane, vec![sent[index].clone()]);
+            match index % period {
+                0 | 3 => end.lend(),
+                2 => end.live().end_loan(),
+                5 => end.turn(),
+                _ => end.link.send(),
+            }
+        }
+    }
+    run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.messages.len() == sent.len()));
+    for messages in [&mut sent, &mut a.messages, &mut b.messages] {
+        messages.sort_by_key(|message| message[0]);
+    }
+    assert!(a.messages == sent && b.messages == sent);
+}
+
+#[test]
+fn a_key_changes_and_a_link_ends_while_the_courier_has_its_connection() {
+    let ([key_a, key_b], [new_a, _]) = (keys(), keys());
+    let (mut a, mut b) = linked(&key_a, &key_b);
+    b.reload(&key_b, &[&key_a, &new_a]);
+    [&mut a, &mut b].into_iter().for_each(End::lend);
+    let noted = a.reload(&new_a, &[&key_b]);
+    run_until([&mut a, &mut b], |_| noted.try_recv().is_ok());
+    b.reload(&key_b, &[&new_a]);
+    link_and_talk(&mut a, &mut b);
+    assert_eq!((a.links_made, b.links_made), (1, 1));
+
+    [&mut a, &mut b].into_iter().for_each(End::lend);
+    b.reload(&key_b, &[&key_a]);
+    run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.up.is_none()));
+}

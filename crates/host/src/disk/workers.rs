@@ -19,7 +19,7 @@ use super::choice::DiskEngine;
 use super::job::{Job, Kind};
 use super::ring::{self, Ring};
 use super::syncs::Syncs;
-use crate::system::vigil;
+use crate::system::{memory, vigil};
 
 /// For each [`Kind`], so that none waits for another.
 const MOST_AT_WORK: usize = 8;
@@ -196,12 +196,6 @@ impl Line {
     }
 }
 
-/// Inlined, it would only push the caller's calls further down.
-#[inline(never)]
-fn touch_stack() {
-    std::hint::black_box([0_u8; 16 << 10]);
-}
-
 impl Tools {
     fn batching(&self) -> Batching {
         match self.batching {
@@ -224,7 +218,7 @@ impl Tools {
 
     fn work(self: Arc<Self>) {
         // All that it needs from the kernel, its stack included, it takes now.
-        touch_stack();
+        memory::touch_stack();
         let mut ring = None;
         Ring::keep_if(self.batching() == Batching::Ring, &mut ring);
         while let Some((line, batch)) = self.next_batch() {

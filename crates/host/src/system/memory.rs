@@ -53,7 +53,19 @@ pub fn suit_store_of(bytes: u64) {
 /// that does too little of. And with huge pages allowed, the kernel would fill the gaps again.
 pub fn give_back() {
     use_huge_pages(false);
+    give_back_own();
+}
+
+/// The part of that which each thread must do for what it has allocated.
+pub fn give_back_own() {
     mimalloc::collect(true);
+}
+
+/// For a thread that must not ask the kernel for memory later.
+/// Inlined, it would only push the caller's calls further down.
+#[inline(never)]
+pub fn touch_stack() {
+    std::hint::black_box([0_u8; 16 << 10]);
 }
 
 /// The allocator does not know what the kernel was told. Left alone, it would always spare huge

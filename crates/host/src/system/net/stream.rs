@@ -5,6 +5,7 @@
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -17,9 +18,13 @@ use socket2::Socket;
 use super::unless_blocked;
 
 const MAX_SLICES: usize = 128;
+const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
+const LENT: &str = "another thread has its cipher";
 
 pub struct Stream {
-    socket: Socket,
+    socket: Arc<Socket>,
+    /// See [`Self::lend`].
+    is_lent: bool,
     tls: Option<Box<rustls::Connection>>,
     readable: bool,
     writable: bool,
@@ -27,6 +32,7 @@ pub struct Stream {
     input_ends: bool,
     hung_up: bool,
     sent_bytes: u64,
+    received_bytes: u64,
 }
 
 impl Stream {
@@ -36,10 +42,42 @@ impl Stream {
     /// The socket may still be connecting: nothing is tried before its first event.
     pub fn new(socket: Socket, registry: &Registry, token: Token) -> io::Result<Stream> {
         socket.set_nonblocking(true)?;
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
-        let (readable, writable, input_ends, hung_up) = Default::default();
-        Ok(Stream { socket, tls: None, readable, writable, input_ends, hung_up, sent_bytes: 0 })
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, BOTH_WAYS)?;
+        Ok(Stream::on(socket.into()))
+    }
+
+    fn on(socket: Arc<Socket>) -> Stream {
+        let (is_lent, tls, readable, writable, input_ends, hung_up, sent_bytes, received_bytes) =
+            Default::default();
+        Stream {
+            socket,
+            is_lent,
+            tls,
+            readable,
+            writable,
+            input_ends,
+            hung_up,
+            sent_bytes,
+            received_bytes,
+        }
+    }
+
+    /// Takes the stream out, for another thread. What is left shows its socket, and may neither receive nor send.
+    pub fn lend(&mut self) -> Stream {
+        std::mem::replace(
+            self,
+            Stream { is_lent: true, writable: self.writable, ..Stream::on(self.socket.clone()) },
+        )
+    }
+
+    /// From now on only its end causes an event.
+    pub fn mute(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, Interest::PRIORITY)
+    }
+
+    /// The next events report all that it is ready for.
+    pub fn unmute(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, BOTH_WAYS)
     }
 
     pub fn start_tls(&mut self, tls: impl Into<rustls::Connection>) {
@@ -72,6 +110,11 @@ impl Stream {
         self.readable = true;
     }
 
+    /// For a caller that has asked the kernel in another way.
+    pub fn assume_writable(&mut self, is_writable: bool) {
+        self.writable = is_writable;
+    }
+
     pub fn is_readable(&self) -> bool {
         self.readable
     }
@@ -87,6 +130,11 @@ impl Stream {
 
     pub fn unread_bytes(&self) -> io::Result<usize> {
         Ok(usize::try_from(rustix::io::ioctl_fionread(&self.socket)?).unwrap_or(usize::MAX))
+    }
+
+    /// Both ways, since it was opened.
+    pub fn moved_bytes(&self) -> u64 {
+        self.sent_bytes + self.received_bytes
     }
 
     /// How much the socket has taken since it was opened.
@@ -131,10 +179,11 @@ impl Stream {
         scratch: &mut [u8],
         mut sink: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<usize> {
+        assert!(!self.is_lent, "{LENT}");
         if !self.readable {
             return Ok(0);
         }
-        let outcome = self.socket.read(scratch);
+        let outcome = (&*self.socket).read(scratch);
         let count = self.note_read(outcome, scratch.len())?;
         let mut received = &scratch[..count];
         let Some(tls) = &mut self.tls else {
@@ -148,7 +197,7 @@ impl Stream {
                 Ok(state) => state.plaintext_bytes_to_read(),
                 Err(error) => {
                     // The alert tells the other side's operator why.
-                    let _ = tls.write_tls(&mut self.socket);
+                    let _ = tls.write_tls(&mut &*self.socket);
                     return Err(io::Error::other(error));
                 }
             };
@@ -187,6 +236,7 @@ impl Stream {
             Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
             count => count.unwrap_or(0),
         };
+        self.received_bytes += count as u64;
         // A short read has emptied the socket, which saves asking again.
         self.readable = count == asked || (self.input_ends && count > 0);
         Ok(count)
@@ -194,11 +244,12 @@ impl Stream {
 
     /// Sends the backlog. Returns whether the socket may have room for more.
     pub fn flush(&mut self) -> io::Result<bool> {
+        assert!(!self.is_lent, "{LENT}");
         while let Some(tls) = &mut self.tls
             && tls.wants_write()
             && self.writable
         {
-            let taken = unless_blocked(tls.write_tls(&mut self.socket))?;
+            let taken = unless_blocked(tls.write_tls(&mut &*self.socket))?;
             self.sent_bytes += taken.unwrap_or(0) as u64;
             self.writable = taken.is_some();
         }
@@ -215,7 +266,7 @@ impl Stream {
         let slices = &slices[..filled];
         let taken = match &mut self.tls {
             Some(tls) => Some(tls.writer().write_vectored(slices)?),
-            None => unless_blocked(self.socket.write_vectored(slices))?
+            None => unless_blocked((&*self.socket).write_vectored(slices))?
                 .inspect(|&count| self.sent_bytes += count as u64),
         };
         self.writable = taken.is_some();

@@ -1,0 +1,298 @@
+//! A thread that borrows a busy connection, and spares the event loop its cipher, frames and socket.
+//!
+//! Each message then crosses one more thread, which only pays under heavy traffic. So the connection
+//! comes back as soon as that ends, and for everything but plain messages: an error, a new key, a reset.
+//! It is also called back if this thread does not run, or the node would take that for the peer's silence.
+//! journal/courier.md has the figures.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use mio::{Registry, Waker};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use twinvol_host::system::clock::Moment;
+use twinvol_host::system::memory;
+use twinvol_host::system::vigil::Courtesy;
+
+use super::connection::Connection;
+use super::frame::{MAX_FRAME_BYTES, Outbox, Received};
+
+/// Traffic is heavy from 125 MB/s on, and until it is under half of that.
+const PERIOD: Duration = Duration::from_millis(8);
+const HEAVY_BYTES: u64 = 1_000_000;
+/// The most that it reads at once. With so much undelivered it reads no more, so that turns stay short.
+const READ_BYTES: usize = 256 << 10;
+const WRITE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 0, tv_nsec: 4_000_000 };
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+const UNPOISONED: &str = "nothing panics with it";
+
+/// Its thread ends with it.
+pub(super) struct Courier {
+    shared: Arc<Shared>,
+    thread: Thread,
+}
+
+/// The event loop's side of a connection that the courier has.
+pub(super) struct Loan(Arc<Shared>);
+
+struct Shared {
+    /// The thread holds this for as long as it works. Taken before `mail`.
+    lent: Mutex<Option<(Connection, Outbox)>>,
+    /// Never held for a system call.
+    mail: Mutex<Mail>,
+    bell: OwnedFd,
+    registry: Registry,
+    waker: Arc<Waker>,
+}
+
+struct Mail {
+    outgoing: Outbox,
+    incoming: VecDeque<Received>,
+    incoming_bytes: usize,
+    has_heard: bool,
+    is_writable: bool,
+    /// Before the socket was last asked.
+    looked: Moment,
+    is_asleep: bool,
+    is_over: bool,
+    is_dismissed: bool,
+}
+
+/// Counts a connection's bytes, both ways.
+#[derive(Default)]
+pub(super) struct Traffic {
+    since: Duration,
+    bytes_then: u64,
+}
+
+impl Traffic {
+    /// At the end of each period: how many there were in it.
+    fn review(&mut self, now: Duration, connection: &Connection) -> Option<u64> {
+        let time = now.checked_sub(self.since).filter(|&it| it >= PERIOD)?;
+        let next = Traffic { since: now, bytes_then: connection.stream.moved_bytes() };
+        let bytes = next.bytes_then.saturating_sub(std::mem::replace(self, next).bytes_then);
+        (u128::from(bytes) * PERIOD.as_micros() / time.as_micros()).try_into().ok()
+    }
+
+    pub(super) fn is_heavy(&mut self, now: Duration, connection: &Connection) -> bool {
+        self.review(now, connection).is_some_and(|bytes| bytes >= HEAVY_BYTES)
+    }
+}
+
+impl Courier {
+    pub(super) fn hire(registry: &Registry, waker: Arc<Waker>) -> io::Result<Courier> {
+        let shared = Arc::new(Shared {
+            lent: Mutex::default(),
+            mail: Mail::new().into(),
+            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            registry: registry.try_clone()?,
+            waker,
+        });
+        let its = shared.clone();
+        let started = thread::Builder::new().name("courier".into()).spawn(move || its.serve())?;
+        Ok(Courier { shared, thread: started.thread().clone() })
+    }
+
+    /// What stays behind of the connection only shows its socket, until [`Loan::end`].
+    pub(super) fn borrow(&self, connection: &mut Connection) -> io::Result<Loan> {
+        connection.stream.mute(&self.shared.registry, connection.token)?;
+        let mut lent = self.shared.lent();
+        *self.shared.mail() = Mail::new();
+        *lent = Some((connection.lend(), Outbox::default()));
+        drop(lent);
+        self.thread.unpark();
+        Ok(Loan(self.shared.clone()))
+    }
+}
+
+impl Drop for Courier {
+    fn drop(&mut self) {
+        let mut mail = self.shared.mail();
+        (mail.is_over, mail.is_dismissed) = (true, true);
+        self.thread.unpark();
+    }
+}
+
+impl Loan {
+    pub(super) fn post(&self, outbox: &mut Outbox) {
+        if !outbox.is_empty() {
+            let mut mail = self.0.mail();
+            mail.outgoing.append(outbox);
+            self.0.ring(mail);
+        }
+    }
+
+    /// Like [`Connection::read`]. `None` if the loan must end first, as it must once the socket has
+    /// not been asked for so long.
+    pub(super) fn collect(&self, connection: &mut Connection, stale: Duration) -> Option<bool> {
+        let mut mail = self.0.mail();
+        if mail.is_over || mail.looked.elapsed() > stale || connection.has_work() {
+            return None;
+        }
+        connection.stream.assume_writable(mail.is_writable);
+        connection.inbox.put_first(&mut mail.incoming);
+        let has_heard = std::mem::take(&mut mail.has_heard);
+        if std::mem::take(&mut mail.incoming_bytes) >= READ_BYTES {
+            self.0.ring(mail);
+        }
+        Some(has_heard)
+    }
+
+    /// Waits for the thread's last read and write. No message is lost, or changes its place.
+    pub(super) fn end(self, connection: &mut Connection, outbox: &mut Outbox) {
+        let mut mail = self.0.mail();
+        mail.is_over = true;
+        self.0.ring(mail);
+        let (mut lent, mut unsent) = self.0.lent().take().expect("it was lent once");
+        {
+            let mut mail = self.0.mail();
+            lent.inbox.put_first(&mut mail.incoming);
+            lent.has_heard |= mail.has_heard;
+            unsent.append(&mut mail.outgoing);
+        }
+        unsent.append(outbox);
+        *outbox = unsent;
+        connection.take_back(lent);
+        if let Err(error) = connection.stream.unmute(&self.0.registry, connection.token) {
+            connection.failure.get_or_insert(error);
+        }
+    }
+}
+
+impl Mail {
+    fn new() -> Mail {
+        Mail {
+            outgoing: Outbox::default(),
+            incoming: VecDeque::new(),
+            incoming_bytes: 0,
+            has_heard: false,
+            is_writable: true,
+            looked: Moment::now(),
+            is_asleep: false,
+            is_over: false,
+            is_dismissed: false,
+        }
+    }
+}
+
+impl Shared {
+    fn lent(&self) -> MutexGuard<'_, Option<(Connection, Outbox)>> {
+        self.lent.lock().expect(UNPOISONED)
+    }
+
+    fn mail(&self) -> MutexGuard<'_, Mail> {
+        self.mail.lock().expect(UNPOISONED)
+    }
+
+    fn ring(&self, mut mail: MutexGuard<'_, Mail>) {
+        if std::mem::take(&mut mail.is_asleep) {
+            drop(mail);
+            let _it_wakes_soon_anyway = rustix::io::write(&self.bell, &1_u64.to_ne_bytes());
+        }
+    }
+
+    /// The thread's life.
+    fn serve(&self) {
+        memory::touch_stack();
+        let (mut scratch, mut staging) = (vec![0; READ_BYTES], Vec::new());
+        let mut has_worked = false;
+        while !self.mail().is_dismissed {
+            if let Some((connection, outbox)) = self.lent().as_mut()
+                && !self.mail().is_over
+            {
+                self.work(connection, outbox, &mut scratch, &mut staging);
+                self.mail().is_over = true;
+                let _ = self.waker.wake();
+                has_worked = true;
+            } else if std::mem::take(&mut has_worked) {
+                memory::give_back_own();
+            }
+            if has_worked { thread::park_timeout(IDLE_AFTER) } else { thread::park() }
+        }
+    }
+
+    fn work(
+        &self,
+        connection: &mut Connection,
+        outbox: &mut Outbox,
+        scratch: &mut [u8],
+        staging: &mut Vec<u8>,
+    ) {
+        let (began, mut courtesy) = (Moment::now(), Courtesy::default());
+        let mut traffic =
+            Traffic { since: Duration::ZERO, bytes_then: connection.stream.moved_bytes() };
+        while connection.failure.is_none()
+            && traffic.review(began.elapsed(), connection).is_none_or(|it| it >= HEAVY_BYTES / 2)
+        {
+            let mut mail = self.mail();
+            if mail.is_over {
+                return;
+            }
+            outbox.append(&mut mail.outgoing);
+            let (stream, may_read) = (&connection.stream, mail.incoming_bytes < READ_BYTES);
+            let has_output = !outbox.is_empty() || stream.has_backlog();
+            let sleeps = !(has_output && stream.is_writable() || may_read && stream.is_readable());
+            mail.is_asleep = sleeps;
+            drop(mail);
+
+            let looked = Moment::now();
+            self.look(connection, may_read, sleeps);
+            courtesy.show(looked.elapsed());
+            let has_heard = may_read && connection.read(scratch);
+            self.exchange(connection, outbox, has_heard, looked);
+            connection.send(staging, |staging| {
+                outbox.take(staging, WRITE_BYTES);
+                if staging.is_empty() {
+                    outbox.take_bulk(staging);
+                }
+            });
+        }
+    }
+
+    fn look(&self, connection: &mut Connection, may_read: bool, sleeps: bool) {
+        let (stream, mut wanted) = (&mut connection.stream, PollFlags::empty());
+        wanted.set(PollFlags::IN, may_read);
+        wanted.set(PollFlags::OUT, !stream.is_writable());
+        let mut both =
+            [PollFd::new(stream.socket(), wanted), PollFd::new(&self.bell, PollFlags::IN)];
+        let limit = if sleeps { LONGEST_SLEEP } else { Timespec::default() };
+        let _it_looks_again = poll(&mut both, Some(&limit));
+        let [socket, bell] = both.map(|it| it.revents());
+        if !bell.is_empty() {
+            let _ = rustix::io::read(&self.bell, &mut [0; size_of::<u64>()]);
+        }
+        if !socket.difference(PollFlags::OUT).is_empty() {
+            stream.assume_readable();
+        }
+        if !socket.difference(PollFlags::IN).is_empty() {
+            stream.assume_writable(true);
+        }
+    }
+
+    fn exchange(
+        &self,
+        connection: &mut Connection,
+        outbox: &mut Outbox,
+        has_heard: bool,
+        looked: Moment,
+    ) {
+        let mut mail = self.mail();
+        let was_empty = mail.incoming.is_empty();
+        (mail.is_asleep, mail.looked) = (false, looked);
+        mail.has_heard |= has_heard;
+        outbox.append(&mut mail.outgoing);
+        while let Some(received) = connection.inbox.pop() {
+            mail.incoming_bytes += received.bytes();
+            mail.incoming.push_back(received);
+        }
+        if was_empty && !mail.incoming.is_empty() {
+            drop(mail);
+            let _ = self.waker.wake();
+        }
+    }
+}
