@@ -267,7 +267,9 @@ impl EventLoop {
         loop {
             let timeout = deadline.saturating_sub(self.now());
             self.waiter.note_load(self.node.writes_in_flight());
-            let gathered = self.waiter.wait(&mut self.poll, timeout).and_then(|()| self.gather());
+            let awaits_both = self.disk.outstanding() == 1 && self.memo.has_news_soon();
+            let gathered =
+                self.waiter.wait(&mut self.poll, timeout, awaits_both).and_then(|()| self.gather());
             let now = gathered.context("cannot wait for events")?;
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Events, Poll};
 use twinvol_host::system::clock::Moment;
+use twinvol_host::system::news;
 use twinvol_host::system::vigil::{self, Courtesy, Yields};
 
 /// With fewer cores than this, the core is better left to the client and to the kernel's workers.
@@ -23,6 +24,9 @@ const FOR_A_WRITE: u32 = 3;
 /// With such breaks between writes, every thread is asleep when one comes. Looking would then add a
 /// third to its CPU time, and take only a fifth off its wait.
 const LONG_BREAK: Duration = Duration::from_millis(3);
+
+/// The news of a commit waits no longer than this for that of its save, or the other way round.
+const FOR_BOTH: Duration = Duration::from_millis(4);
 
 /// Writes in flight, on average.
 const CROWD: f32 = 4.0;
@@ -122,7 +126,13 @@ impl Waiter {
         if is_worth_it { longest } else { Duration::ZERO }
     }
 
-    pub(super) fn wait(&mut self, poll: &mut Poll, timeout: Duration) -> io::Result<()> {
+    /// `awaits_both`: one operation of the disk and a save are about to end.
+    pub(super) fn wait(
+        &mut self,
+        poll: &mut Poll,
+        timeout: Duration,
+        awaits_both: bool,
+    ) -> io::Result<()> {
         let start = Instant::now();
         if let Some(took) = vigil::take_slow_yield() {
             let until = self.only_sleeps_until.max(start) + took.min(REMITTED) * ABSTINENCE;
@@ -145,8 +155,11 @@ impl Waiter {
             && let Some(left) = timeout.checked_sub(start.elapsed())
         {
             vigil::keep(false);
+            let awaits_both = awaits_both && self.has_writes && !self.is_crowded();
+            news::sleep_through_next(awaits_both);
             // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
-            self.look(poll, left)?;
+            self.look(poll, if awaits_both { left.min(FOR_BOTH) } else { left })?;
+            news::sleep_through_next(false);
         }
         vigil::keep(keeps_vigil);
         let usual = &mut self.usual_waits[usize::from(self.has_writes)];

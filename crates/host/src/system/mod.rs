@@ -5,6 +5,7 @@ pub mod clock;
 pub mod lifeline;
 pub mod memory;
 pub mod net;
+pub mod news;
 pub mod priority;
 pub mod process;
 pub mod queue;

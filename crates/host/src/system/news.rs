@@ -1,0 +1,18 @@
+//! How the threads of a commit and of its save wake the event loop. A reply waits for both, so the
+//! loop may ask to sleep through the first.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use mio::Waker;
+
+static SKIPS_NEXT: AtomicBool = AtomicBool::new(false);
+
+/// For the event loop, which takes this back before it next looks for their news.
+pub fn sleep_through_next(skips: bool) {
+    SKIPS_NEXT.store(skips, SeqCst);
+}
+
+pub fn announce(waker: &Waker) -> io::Result<()> {
+    if SKIPS_NEXT.swap(false, SeqCst) { Ok(()) } else { waker.wake() }
+}
