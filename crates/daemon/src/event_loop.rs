@@ -50,7 +50,7 @@ use super::opener::{NewDisk, Opener};
 use super::place::DISPLACED;
 use super::ports::Ports;
 use super::resync_rate::ResyncRate;
-use super::waiter::Waiter;
+use super::waiter::{FirstNews, Waiter};
 use super::{notices, token};
 use crate::service::ServiceDriver;
 
@@ -267,9 +267,9 @@ impl EventLoop {
         loop {
             let timeout = deadline.saturating_sub(self.now());
             self.waiter.note_load(self.node.writes_in_flight());
-            let awaits_both = self.disk.outstanding() == 1 && self.memo.has_news_soon();
+            let first_news = self.first_news();
             let gathered =
-                self.waiter.wait(&mut self.poll, timeout, awaits_both).and_then(|()| self.gather());
+                self.waiter.wait(&mut self.poll, timeout, first_news).and_then(|()| self.gather());
             let now = gathered.context("cannot wait for events")?;
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
@@ -294,6 +294,14 @@ impl EventLoop {
                     deadline = deadline.min(until)
                 }
             }
+        }
+    }
+
+    fn first_news(&self) -> FirstNews {
+        match self.disk.outstanding() {
+            0 if self.node.has_unawaited_save() => FirstNews::Unawaited,
+            1 if self.memo.has_news_soon() => FirstNews::OneOfTwo,
+            _ => FirstNews::Awaited,
         }
     }
 

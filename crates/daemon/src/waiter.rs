@@ -38,6 +38,15 @@ const LONGEST_ABSTINENCE: Duration = Duration::from_secs(2);
 
 const EVENTS_PER_LOOK: usize = 256;
 
+/// What the disk's or the memo's thread will next have to say.
+#[derive(Clone, Copy)]
+pub(super) enum FirstNews {
+    Awaited,
+    /// A commit and a save are about to end, and a reply waits for both.
+    OneOfTwo,
+    Unawaited,
+}
+
 pub(super) struct Waiter {
     events: Events,
     /// The moment that the times here count from.
@@ -126,12 +135,11 @@ impl Waiter {
         if is_worth_it { longest } else { Duration::ZERO }
     }
 
-    /// `awaits_both`: one operation of the disk and a save are about to end.
     pub(super) fn wait(
         &mut self,
         poll: &mut Poll,
         timeout: Duration,
-        awaits_both: bool,
+        first_news: FirstNews,
     ) -> io::Result<()> {
         let start = Instant::now();
         if let Some(took) = vigil::take_slow_yield() {
@@ -155,10 +163,16 @@ impl Waiter {
             && let Some(left) = timeout.checked_sub(start.elapsed())
         {
             vigil::keep(false);
-            let awaits_both = awaits_both && self.has_writes && !self.is_crowded();
-            news::sleep_through_next(awaits_both);
+            let may_wait = match first_news {
+                FirstNews::OneOfTwo if self.has_writes && !self.is_crowded() => {
+                    Some(FOR_BOTH.min(left))
+                }
+                FirstNews::Unawaited if !self.has_writes => Some(left),
+                _ => None,
+            };
+            news::sleep_through_next(may_wait.is_some());
             // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
-            self.look(poll, if awaits_both { left.min(FOR_BOTH) } else { left })?;
+            self.look(poll, may_wait.unwrap_or(left))?;
             news::sleep_through_next(false);
         }
         vigil::keep(keeps_vigil);

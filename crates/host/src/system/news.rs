@@ -1,5 +1,5 @@
-//! How the threads of a commit and of its save wake the event loop. A reply waits for both, so the
-//! loop may ask to sleep through the first.
+//! How the threads of a commit and of its save wake the event loop. Each turn of a quiet node finds
+//! the caches cold, so the loop may ask to sleep through news that is of no use by itself.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
