@@ -94,9 +94,9 @@ pub struct Settings {
     /// 755 us with it, against 634. Choose it only to rule out the kernel's io_uring; where that is
     /// refused, threads are used anyway. See `journal/write-path.md` and `journal/disk-engines.md`.
     pub disk_engine: Option<DiskEngine>,
-    /// Polling cuts the median of a lone write from 727 to 557 us. At 15,000 writes a second it cuts p99
-    /// from 2.3 to 2.0 ms, but takes a third of a core more, so it is off then, and with fewer than four
-    /// cores. Set it to poll there too, if a core is spare. See `journal/short-path.md`.
+    /// Set, it polls under any load. That takes a fifth off a write's median, at 15,000 a second and at 50.
+    /// It is off there because the CPU time about doubles, and with fewer than four cores because the client
+    /// needs them. Set it where cores are spare. See `journal/lone-write.md` and `journal/wake-ups.md`.
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
 }
@@ -170,8 +170,7 @@ pub const OPTIONAL_KEYS: &str = r#"
 # How long a busy node keeps looking for work before it sleeps, unless others need the core.
 # For the end of a write it looks three times as long. It cuts latency, and takes a whole core
 # while clients write, or three if there are eight. If this is not set, a node looks for 200us,
-# but only while few writes are in flight, and with four cores or more.
-# A service does not look while it has real-time priority, for a client on its own machine.
+# but only while few writes are in flight, one soon after another, and with four cores or more.
 # busy_poll = "200us"
 "#;
 
