@@ -12,6 +12,8 @@ NETWORKS = {"test": "203.0.113", "fibre": "198.51.100", "tills": "192.0.2"}
 # Some virtual machines have a /dev/kvm without the processor's help, which runs no stock kernel.
 HAS_HARDWARE = {"vmx", "svm"} & set(Path("/proc/cpuinfo").read_text().split())
 ACCELERATOR = "kvm" if HAS_HARDWARE and os.access("/dev/kvm", os.W_OK) else "tcg"
+# Otherwise an emulated guest asks a device for the time, and a node that reads the clock spends most of its own on that.
+CLOCK = "tsc=reliable"
 
 
 def host(command):
@@ -58,8 +60,8 @@ class Guest:
         emulator = shutil.which("qemu-system-x86_64") or self.image / "qemu/qemu-system-x86_64"
         command = [emulator, "-accel", ACCELERATOR, "-kernel", self.image / "vmlinuz"]
         command += ["-initrd", self.image / "initrd", "-append"]
-        command += [f"root=/dev/vda rw console=ttyS0 quiet net.ifnames=0 systemd.hostname={self.name}"]
-        command += f"""-cpu max -smp 2 -m 1536 -nodefaults -display none -no-reboot
+        command += [f"root=/dev/vda rw console=ttyS0 quiet net.ifnames=0 systemd.hostname={self.name} {CLOCK}"]
+        command += f"""-cpu max,la57=off -smp 2 -m 1536 -nodefaults -display none -no-reboot
             -serial file:{self.name}.console -drive file={self.name}.root,format=qcow2,if=virtio
             -drive file={self.name}.data,format=raw,if=virtio,discard=unmap""".split()
         for card, bridge in enumerate(NETWORKS):
