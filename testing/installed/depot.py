@@ -33,7 +33,7 @@ class Depot:
             guest.run("""
                 mkfs.ext4 -q -L twinvol-depot /dev/vdb
                 echo 'LABEL=twinvol-depot /var/lib/twinvol/depot/data ext4 nofail,x-systemd.before=twinvol@depot.service 0 2' >>/etc/fstab
-                systemctl daemon-reload; mount --mkdir /var/lib/twinvol/depot/data; systemctl stop postgresql""")
+                systemctl daemon-reload; mount --mkdir /var/lib/twinvol/depot/data; systemctl stop postgresql postgresql@15-main""")
 
         self.on_both(prepare)
         token = self.a.run("""
