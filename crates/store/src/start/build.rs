@@ -14,7 +14,7 @@ use crate::format::{Checkpoint, RING_START, Superblock, VERSION};
 use crate::log::dump;
 use crate::log::layout::ZONES_AHEAD;
 use crate::opening::run_all;
-use crate::page::{self, Item, Packer};
+use crate::page::{self, Page};
 use crate::space::needs;
 use crate::tuning::MAX_FILE_BLOCKS;
 use crate::{BLOCK_BYTES, NoteKey, OpenError, Tuning, offset_of, zeros};
@@ -66,7 +66,8 @@ pub(super) struct Builder<'a> {
     tuning: &'a Tuning,
     superblock: Superblock,
     pub(super) contents: Contents,
-    packer: Packer,
+    /// Those that have no segment yet.
+    pages: Vec<Page>,
     /// Where the next segment begins, and its cell.
     next_block: u32,
     next_cell: u32,
@@ -84,30 +85,33 @@ impl<'a> Builder<'a> {
         let recent =
             Recent::new(Zones::new(paging.geometry, position), position, paging.bucket_changes);
         let contents = Contents::new(superblock.volume_blocks, versions, recent);
-        let packer = Packer::new(paging.page_bytes);
-        Builder { disk, tuning, superblock, contents, packer, next_block: 0, next_cell: 0 }
+        Builder {
+            disk,
+            tuning,
+            superblock,
+            contents,
+            pages: Vec::new(),
+            next_block: 0,
+            next_cell: 0,
+        }
     }
 
-    /// Rows come in the order of their blocks.
-    #[inline]
-    pub(super) fn push(&mut self, row: &[Item]) -> Result<(), DiskError> {
-        self.packer.push(row);
-        if self.packer.pages.len() > self.contents.geometry().most_pages() {
+    pub(super) fn page_bytes(&self) -> usize {
+        self.tuning.paging.page_bytes
+    }
+
+    /// Pages come in the order of their blocks.
+    pub(super) fn push_page(&mut self, page: Page) -> Result<(), DiskError> {
+        self.pages.push(page);
+        if self.pages.len() > self.contents.geometry().most_pages() {
             self.write_segment()?;
         }
         Ok(())
     }
 
-    /// In place of [`Self::push`], for pages that were packed elsewhere.
-    #[cfg(feature = "synthetic")]
-    pub(super) fn push_page(&mut self, page: page::Page) -> Result<(), DiskError> {
-        self.packer.pages.push(page);
-        self.push(&[])
-    }
-
     /// It leaves some room, or the first lap would split every segment.
     fn write_segment(&mut self) -> Result<(), DiskError> {
-        let (geometry, pages) = (self.contents.geometry(), &mut self.packer.pages);
+        let (geometry, pages) = (self.contents.geometry(), &mut self.pages);
         let count = page::whole_rows(
             pages,
             geometry.most_pages() - geometry.most_pages() / 8,
@@ -134,8 +138,7 @@ impl<'a> Builder<'a> {
 
     /// Everything is durable on return. The superblock that is returned makes it the store.
     pub(super) fn finish(mut self) -> Result<Superblock, DiskError> {
-        self.packer.pages = self.packer.finish();
-        while !self.packer.pages.is_empty() {
+        while !self.pages.is_empty() {
             self.write_segment()?;
         }
         let (geometry, paging) = (self.contents.geometry(), &self.tuning.paging);

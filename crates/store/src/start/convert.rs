@@ -4,6 +4,9 @@
 //! the old store is intact until the first superblock is rewritten, and the new one is whole by then.
 //! The chain of commits goes on unbroken, so whatever has named the last commit still does.
 
+use std::ops::Range;
+use std::thread;
+
 use bytes::Bytes;
 
 use super::build::Builder;
@@ -14,9 +17,14 @@ use crate::entry::{Data, Location, Slot, narrow};
 use crate::format::{Checkpoint, Superblock};
 use crate::older::{self, contents as old};
 use crate::opening::run_all;
+use crate::page::{Packer, Page};
 use crate::{BLOCK_BYTES, BlockSet, OpenError, Set, Tuning, offset_of, page};
 
-const SLICE_ENTRIES: usize = 1 << 14;
+/// Of the old map.
+const SLICE_LEAVES: usize = 4;
+/// A part's pages take 9 MiB if those are full. The tests' stores are small.
+const PART_LEAVES: usize = if cfg!(test) { 1 } else { 256 };
+const MOST_THREADS: usize = 16;
 
 /// `progress` hears how many of the volume's blocks are done. A store that is refused, or whose disk lacks
 /// room, stays in its format.
@@ -137,20 +145,46 @@ fn versions_of(old: &old::Contents) -> Versions {
     }
 }
 
+/// Clients wait for this, so threads pack the next parts while this one writes the last. Their number
+/// makes no difference to the result.
 fn push_rows(
     builder: &mut Builder,
     mut old: old::Contents,
     progress: &mut dyn FnMut(u32),
 ) -> Result<(), DiskError> {
     let (versions, end) = (builder.contents.versions.clone(), builder.contents.volume_blocks);
-    let (mut views, mut row, mut from) = (Vec::new(), Vec::new(), 0);
-    while from < end {
-        let until = versions
-            .whole()
-            .filter_map(|it| old.end_of_slice(it, from, SLICE_ENTRIES))
-            .fold(end, u32::min);
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    let (mut from, mut packed, page_bytes) = (0, Vec::new(), builder.page_bytes());
+    loop {
+        let round = Vec::from_iter(old.pieces(from..end, PART_LEAVES).take(threads));
+        let until = round.last().map(|it| it.end);
+        packed = thread::scope(|scope| {
+            let (old, versions) = (&old, &*versions);
+            let begin = |part| scope.spawn(move || pack(old, versions, part, page_bytes));
+            let running = Vec::from_iter(round.into_iter().map(begin));
+            packed.into_iter().try_for_each(|page| builder.push_page(page))?;
+            Ok(running
+                .into_iter()
+                .flat_map(|it| it.join().expect("packing does not fail"))
+                .collect())
+        })?;
+        let Some(until) = until else { return Ok(()) };
+        from = until;
+        old.forget_before(from);
+        progress(from);
+    }
+}
+
+fn pack(
+    old: &old::Contents,
+    versions: &Versions,
+    part: Range<u32>,
+    page_bytes: usize,
+) -> Vec<Page> {
+    let (mut packer, mut views, mut row) = (Packer::new(page_bytes), Vec::new(), Vec::new());
+    for slice in old.pieces(part, SLICE_LEAVES) {
         let lists =
-            versions.all().map(|it| (it, old.entries(it, from..until).into_iter().peekable()));
+            versions.all().map(|it| (it, old.entries(it, slice.clone()).into_iter().peekable()));
         let mut lists =
             Vec::from_iter(lists.filter(|(it, list)| versions.is_whole(*it) || list.len() > 0));
         while let Some(block) =
@@ -168,13 +202,10 @@ fn push_rows(
                 views.push((*version, data));
             }
             page::make_row(block, &views, 1 + versions.others.len(), &mut row);
-            builder.push(&row)?;
+            packer.push(&row);
         }
-        from = until;
-        old.forget_before(from);
-        progress(from);
     }
-    Ok(())
+    packer.finish()
 }
 
 /// Once the disk is full, this only goes on counting, so that the error can say how much it would take.

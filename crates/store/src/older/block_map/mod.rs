@@ -130,24 +130,11 @@ impl BlockMap {
         }
     }
 
-    /// The block before which there are `enough` entries from `from` on, or `None` if there are no
-    /// more than that in all. It stops early where the leaves hold little.
-    pub(crate) fn end_of_page(&self, mut from: u32, enough: usize) -> Option<u32> {
-        const MAX_LEAVES: usize = 1024;
-        let (mut seen, mut end) = (0, None);
-        for _ in 0..MAX_LEAVES {
-            let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
-            let blocks = from.max(index * LEAF_BLOCKS)..(index + 1) * LEAF_BLOCKS;
-            from = blocks.end;
-            self.visit(blocks, |block, _| {
-                end = end.or((seen == enough).then_some(block));
-                seen += 1;
-            });
-            if end.is_some() {
-                return end;
-            }
-        }
-        Some(from)
+    /// Where so many leaves from `from` on end, or `None` if there are fewer.
+    pub(crate) fn end_of_leaves(&self, from: u32, leaves: usize) -> Option<u32> {
+        (0..leaves).try_fold(from, |from, _| {
+            Some((self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?.0 + 1) * LEAF_BLOCKS)
+        })
     }
 
     /// Removes the first leaf, so that a large map can be taken apart in slices.

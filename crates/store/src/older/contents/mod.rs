@@ -151,10 +151,18 @@ impl Contents {
         entries
     }
 
-    /// How far from `from` a version has about `enough` entries. `None`: to the end.
-    pub(crate) fn end_of_slice(&self, version: VersionId, from: u32, enough: usize) -> Option<u32> {
-        let maps = self.layers.get(&version).into_iter().flat_map(|layer| [layer, &self.home]);
-        maps.filter_map(|map| map.end_of_page(from, enough)).min()
+    /// All of `blocks`, in ranges that each have at most so many `leaves` of any map.
+    pub(crate) fn pieces(
+        &self,
+        mut blocks: Range<u32>,
+        leaves: usize,
+    ) -> impl Iterator<Item = Range<u32>> {
+        std::iter::from_fn(move || {
+            let from = blocks.clone().next()?;
+            let ends = self.maps().filter_map(|map| map.end_of_leaves(from, leaves));
+            blocks.start = ends.fold(blocks.end, u32::min);
+            Some(from..blocks.start)
+        })
     }
 
     /// See [`Map::differences`](crate::Map::differences).
