@@ -8,6 +8,7 @@ use std::io::Read;
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::str::FromStr;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,7 @@ use crate::tool;
 /// A probe asks this many times, and waits this long for each answer.
 const QUESTIONS: u32 = 3;
 const ANSWER_TIME: Duration = Duration::from_millis(60);
+const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 
 /// The type of frame, and then that it maps IPv4 addresses to Ethernet's.
 const ARP: [u8; 8] = [8, 6, 0, 1, 8, 0, 6, 4];
@@ -32,6 +34,9 @@ pub struct Address {
     ip: Ipv4Addr,
     prefix: u32,
 }
+
+/// When a probe ended that nobody had answered.
+pub(crate) struct Silence(Instant);
 
 impl FromStr for Address {
     type Err = &'static str;
@@ -96,12 +101,22 @@ impl Address {
         ask().unwrap_or(Probe::NoNetwork)
     }
 
+    /// For [`Self::hold`], which then need not wait for answers that will not come.
+    pub(crate) fn probe_ahead(self) -> JoinHandle<Option<Silence>> {
+        thread::spawn(move || (self.probe() == Probe::Silent).then(|| Silence(Instant::now())))
+    }
+
     /// Takes it, unless this machine has it, and tells the network where it is. A network manager may
     /// remove it at any time, and so this is done again and again.
-    pub(crate) fn hold(self) -> Result<()> {
+    pub(crate) fn hold(self, silence: Option<Silence>) -> Result<()> {
         if !self.is_ours() {
             let interface = self.interface()?;
-            ensure!(self.probe() != Probe::Answers, "another machine has the address {}", self.ip);
+            let is_free = silence.is_some_and(|Silence(at)| at.elapsed() < SILENCE_HOLDS);
+            ensure!(
+                is_free || self.probe() != Probe::Answers,
+                "another machine has the address {}",
+                self.ip
+            );
             tool::run("ip", ["address", "add", &self.to_string(), "dev", &interface])?;
         }
         if let Ok((socket, announcement)) = self.request_from(self.ip) {

@@ -88,6 +88,7 @@ impl Worker {
         }
         eprintln!("starting");
         let (settings, since) = (self.board().settings.clone(), Instant::now());
+        let probe = settings.address().map(|address| address.probe_ahead());
         settings.write(&Settings::path_in_use(&settings.name))?;
         let attachment = Attachment::new(&settings.source, &label(&settings.name))?;
         let running = Arc::new(Running { settings, attachment, since });
@@ -100,7 +101,8 @@ impl Worker {
             self.board().running = None;
             return Err(error);
         }
-        settings.address().map_or(Ok(()), |address| address.hold())?;
+        let silence = probe.and_then(|it| it.join().expect("a probe does not panic"));
+        settings.address().map_or(Ok(()), |address| address.hold(silence))?;
         let own = since.elapsed();
         units::start(&settings.name, &settings.plan.units)?;
         let (device, units) = (&attachment.device, since.elapsed() - own);
@@ -161,7 +163,7 @@ impl Worker {
         units::check(&settings.plan.units)?;
         // Without its cable an interface may have no address at all, and stopping would not mend that.
         let address = settings.address().filter(|it| it.interface().is_ok());
-        address.map_or(Ok(()), |address| address.hold())
+        address.map_or(Ok(()), |address| address.hold(None))
     }
 
     /// At a shutdown systemd stops the units before the runner, and that is no fault of theirs.
