@@ -149,6 +149,8 @@ fn fleet_set_reaches_both_nodes_by_an_inventory_from_before_two_rotations() {
     }
     assert_mentions(&fleet.run(&["set", "--all", "nbd_insecure=true"]).refused(), "from afar");
     assert_mentions(&fleet.run(&["set", "reserve=5%", "--yes"]).refused(), "--all");
+    let releases = format!("2 node(s) run twinvol {}", env!("CARGO_PKG_VERSION"));
+    assert_mentions(&fleet.run(&["status"]).stdout, &releases);
     let (code, steps) = fleet.json(&["set", "--all", "scrub_per_second=0", "--yes"]);
     assert_eq!(code, 0, "{steps}");
     for node in pair.nodes() {

@@ -97,6 +97,32 @@ def no_other_way_to_start(depot, seller, standby):
     until("both are well", lambda: depot.on_both(depot.alarms) == [set(), set()])
 
 
+@scenario
+def only_root_sets_it(depot, seller, standby):
+    assert seller.run("ps -o user= -p $(systemctl show -P MainPID twinvol@depot)") == "twinvol"
+    refused(seller, f"cd /; sudo -u twinvol {SET} --start ssh", "only root")
+    refused(seller, "cd /; sudo -u twinvol touch /etc/twinvol/depot.json", "Permission denied")
+    assert {"nosuid", "nodev"} <= set(seller.run("findmnt -no OPTIONS /srv/depot").split(","))
+
+
+@scenario
+def settings(depot, seller, standby):
+    """The daemons take up new ports and a new key in their sandboxes, under the mount."""
+    connections, daemon = depot.till.connections, "systemctl show -P MainPID twinvol@depot"
+    daemons = depot.on_both(lambda it: it.run(daemon))
+    for port in (7799, 7788):
+        depot.on_both(lambda it: it.run(f"twinvol set depot listen=0.0.0.0:{port} peer={depot.other(it).name}.example:{port}"))
+        depot.await_state("connected")
+        seller.run(f"ss -Htn state established | grep :{port}")
+    standby.run(f"twinvol trust depot {seller.run('twinvol rotate-key depot')}")
+    seller.run("twinvol rotate-key depot --finish")
+    refused(seller, "twinvol set depot http=0.0.0.0:5432", "nothing is changed")
+    for guest in depot.guests:
+        refused(guest, "twinvol set depot nbd=unix:/run/twinvol/other.sock", "service unset")
+        refused(guest, "twinvol import depot /root/twinvol.deb --yes", "service stop")
+    assert depot.on_both(lambda it: it.run(daemon)) == daemons and depot.till.connections == connections
+
+
 def strike_daemon(depot, seller, faults):
     """Under load. Nothing may fail, and nothing start."""
     connections, starts = depot.till.connections, depot.on_both(lambda it: depot.audited(it, "start"))
