@@ -23,3 +23,9 @@ The second row followed the first guess, that each packet which got through bega
 ## Tests
 
 That test has its 100 ms back, and `the_first_losses_of_a_link_never_cost_the_only_writer_100_ms` has the worst seeds of the first row.
+
+## With TCP's long timer
+
+At 1% loss a real follower still waited 207 and 217 ms. The peer's window was full, so nothing came in behind the gap, and the writes that kept going out paid the link's debt.
+They no longer do while the peer is unheard on a lossy link: `what_a_lossy_link_carries_outwards_does_not_excuse_the_peers_silence`.
+Four runs at the same 6,000 writes/s then gave 45 to 61 ms, with 5 to 8 splits in 5 s in place of 1 to 3.

@@ -222,12 +222,13 @@ impl Impatience {
         let (debts, age) = (&mut self.debts, writes.waiting.map(|it| now.saturating_sub(it.since)));
         let age = age.unwrap_or(if writes.is_busy { Duration::MAX } else { Duration::ZERO });
 
-        // The acknowledgements may be queued behind what comes in.
-        let bytes = carried.bytes + inward;
         let is_unheard = was_waiting && now > turn.last_heard + 3 * periods.ping();
         // On a lossy link, the peer's answers may be what waits for TCP's timer.
+        let is_stuck_inwards = is_unheard && (carriage.is_lossy(now) || carriage.has_gap());
+        // The acknowledgements may be queued behind what comes in. What goes out does not help that in.
+        let bytes = inward + if is_stuck_inwards { 0 } else { carried.bytes };
         let is_strained = carriage.is_full()
-            || (is_unheard && carriage.is_lossy(now))
+            || is_stuck_inwards
             || carriage.has_gap()
             || carriage.is_losing(now, 2 * self.limits.link);
         debts.link = match carried.has_arrived && !is_strained && now >= self.is_broken_until {

@@ -166,6 +166,26 @@ fn the_first_losses_of_a_link_never_cost_the_only_writer_100_ms() {
     }
 }
 
+/// A peer whose answers wait for a long timer looks like one that is paused.
+#[test]
+fn what_a_lossy_link_carries_outwards_does_not_excuse_the_peers_silence() {
+    let mut setup = Setup::new(13, Layout::dense(32));
+    setup.lengthen_log(512);
+    let mut pair = selling_with(setup, A);
+    let mut till = Till::open(&mut pair, A);
+    pair.lose_packets(5);
+    till.sell(&mut pair, 500);
+    pair.lose_packets(0);
+    till.sell_until_level(&mut pair, 500);
+    pair.pause(B, true);
+    let first = pair.begin_write(A, 31);
+    for sale in 0..100 {
+        pair.begin_write(A, sale % 30);
+        pair.run_for(millis(1));
+    }
+    assert!(pair.take_outcome(first).is_some());
+}
+
 #[test]
 fn the_only_writer_leaves_a_lossy_link_even_with_a_slower_disk() {
     let mut pair = selling_with(Setup { disk_latency: [millis(3); 2], ..exclusive(15) }, A);
