@@ -266,7 +266,7 @@ impl EventLoop {
         let mut deadline = Duration::ZERO;
         loop {
             let timeout = deadline.saturating_sub(self.now());
-            self.waiter.note_load(self.node.writes_in_flight());
+            self.waiter.note_load(self.node.writes_in_flight(), self.node.is_reading());
             let first_news = self.first_news();
             let gathered =
                 self.waiter.wait(&mut self.poll, timeout, first_news).and_then(|()| self.gather());

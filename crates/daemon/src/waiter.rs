@@ -18,10 +18,10 @@ use twinvol_host::system::vigil::{self, Courtesy, Yields};
 const MIN_CORES: usize = 4;
 /// The same for the two more that a [`vigil`] takes.
 const MIN_CORES_FOR_VIGIL: usize = 8;
-/// It looks so many times as long for the end of a write, since that is sure to come.
-const FOR_A_WRITE: u32 = 3;
+/// It looks so many times as long for the end of a request, since that is sure to come.
+const FOR_A_REQUEST: u32 = 3;
 
-/// With such breaks between writes, every thread is asleep when one comes. Looking would then add a
+/// With such breaks between requests, every thread is asleep when one comes. Looking would then add a
 /// third to its CPU time, and take only a fifth off its wait.
 const LONG_BREAK: Duration = Duration::from_millis(3);
 
@@ -59,14 +59,14 @@ pub(super) struct Waiter {
     busy_poll: Duration,
     /// The operator has set that, and so wants it to look under any load.
     looks_under_any_load: bool,
-    /// Moving averages, without writes in flight and with some. While waits are long, or the scheduler
+    /// Moving averages, without requests in flight and with some. While waits are long, or the scheduler
     /// makes them so, it does not look.
     usual_waits: [Duration; 2],
     only_sleeps_until: Instant,
-    has_writes: bool,
+    has_requests: bool,
     /// A moving average over the turns.
     writes_in_flight: f32,
-    /// When the last write ended, and a moving average of the time from then until the next.
+    /// When the last request ended, and a moving average of the time from then until the next.
     idle_since: Instant,
     usual_break: Duration,
     cores: usize,
@@ -84,7 +84,7 @@ impl Waiter {
             looks_under_any_load: false,
             usual_waits: Default::default(),
             only_sleeps_until: Instant::now(),
-            has_writes: false,
+            has_requests: false,
             writes_in_flight: 0.0,
             idle_since: Instant::now(),
             usual_break: LONG_BREAK,
@@ -111,12 +111,12 @@ impl Waiter {
         self.looked >= time
     }
 
-    pub(super) fn note_load(&mut self, writes_in_flight: usize) {
-        let had_writes = self.has_writes;
-        self.has_writes = writes_in_flight > 0;
-        if had_writes && !self.has_writes {
+    pub(super) fn note_load(&mut self, writes_in_flight: usize, is_reading: bool) {
+        let had_requests = self.has_requests;
+        self.has_requests = writes_in_flight > 0 || is_reading;
+        if had_requests && !self.has_requests {
             self.idle_since = Instant::now();
-        } else if self.has_writes && !had_writes {
+        } else if self.has_requests && !had_requests {
             let this_break = self.idle_since.elapsed().min(4 * LONG_BREAK);
             self.usual_break = (self.usual_break * 7 + this_break) / 8;
         }
@@ -127,9 +127,9 @@ impl Waiter {
         self.writes_in_flight >= CROWD
     }
 
-    fn time_to_look(&self, has_writes: bool) -> Duration {
-        let longest = self.busy_poll * if has_writes { FOR_A_WRITE } else { 1 };
-        let is_worth_it = self.usual_waits[usize::from(has_writes)] < longest
+    fn time_to_look(&self, has_requests: bool) -> Duration {
+        let longest = self.busy_poll * if has_requests { FOR_A_REQUEST } else { 1 };
+        let is_worth_it = self.usual_waits[usize::from(has_requests)] < longest
             && (self.looks_under_any_load
                 || !(self.is_crowded() || self.usual_break >= LONG_BREAK));
         if is_worth_it { longest } else { Duration::ZERO }
@@ -148,7 +148,7 @@ impl Waiter {
         }
         let spin = start + REMITTED >= self.only_sleeps_until;
         vigil::note_free_cores(spin && self.cores >= MIN_CORES);
-        let look_for = if spin { self.time_to_look(self.has_writes) } else { Duration::ZERO };
+        let look_for = if spin { self.time_to_look(self.has_requests) } else { Duration::ZERO };
         let keeps_vigil =
             spin && self.cores >= MIN_CORES_FOR_VIGIL && !self.time_to_look(true).is_zero();
         // It always looks before it sleeps, so that what wakes it is dated after the last turn.
@@ -164,10 +164,10 @@ impl Waiter {
         {
             vigil::keep(false);
             let may_wait = match first_news {
-                FirstNews::OneOfTwo if self.has_writes && !self.is_crowded() => {
+                FirstNews::OneOfTwo if self.has_requests && !self.is_crowded() => {
                     Some(FOR_BOTH.min(left))
                 }
-                FirstNews::Unawaited if !self.has_writes => Some(left),
+                FirstNews::Unawaited if !self.has_requests => Some(left),
                 _ => None,
             };
             news::sleep_through_next(may_wait.is_some());
@@ -176,7 +176,7 @@ impl Waiter {
             news::sleep_through_next(false);
         }
         vigil::keep(keeps_vigil);
-        let usual = &mut self.usual_waits[usize::from(self.has_writes)];
+        let usual = &mut self.usual_waits[usize::from(self.has_requests)];
         *usual = (*usual * 15 + start.elapsed().min(8 * self.busy_poll)) / 16;
         self.courtesy.show(start.elapsed());
         Ok(())
