@@ -168,7 +168,7 @@ fn no_write_waits_for_slots_while_a_large_visit_has_taken_its_own() {
         rig.now += Duration::from_millis(10);
         // The loop has many turns while the disk does one thing.
         for _ in 0..4 {
-            (0..8).for_each(|_| rig.poll());
+            (0..64).for_each(|_| rig.poll());
             assert_eq!(rig.store.room(1), Room::Yes, "after {:?}", rig.now);
             rig.pass(Duration::ZERO);
         }
