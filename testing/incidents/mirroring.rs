@@ -152,3 +152,24 @@ fn restarting_each_node_in_turn_under_load_needs_no_operator() {
     }
     assert!(divergence_copies(&pair.a).is_empty());
 }
+
+#[test]
+fn verify_goes_on_after_a_cut_and_counts_each_block_once() {
+    let pair = depot().start();
+    drop(Record::written(&pair.a, 0..4000));
+    let verify = loop {
+        pair.wait_for("connected");
+        assert!(pair.b.pause());
+        let verify = thread::scope(|scope| {
+            let verify = scope.spawn(|| pair.a.run("verify", &[]));
+            pair.a.wait_for("separated");
+            pair.b.resume();
+            verify.join().unwrap()
+        });
+        // A command that comes only after the cut has been noticed is refused, and shows nothing.
+        if verify.succeeded() || verify.stderr.contains("the link was lost") {
+            break verify;
+        }
+    };
+    assert!(verify.stdout.contains("Compared 4000 blocks"), "{}{}", verify.stdout, verify.stderr);
+}

@@ -16,7 +16,7 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Settle(copy, _) => format!("settle copy {copy}"),
         Command::Draft(..) => "make an image the volume".to_owned(),
         Command::Withdraw => "withdraw the resolve that is waiting".to_owned(),
-        Command::Verify => "verify the pair".to_owned(),
+        Command::Verify(_) => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
         Command::Promote { copy, force: true } => format!("make copy {copy} the volume, by force"),
         Command::Accept | Command::AcceptExactly(_) => "accept what this node lacks".to_owned(),

@@ -178,7 +178,7 @@ impl Pair {
                 self.command(on.into(), Command::Resolve(resolution));
             }
             Action::Release(on) => self.command(on.into(), Command::Release(self.copy(on))),
-            Action::Verify(on) => self.command(on.into(), Command::Verify),
+            Action::Verify(on) => self.command(on.into(), Command::Verify(0..u32::MAX)),
             Action::Promote { on, force } => {
                 self.command(on.into(), Command::Promote { copy: self.copy(on), force });
             }

@@ -10,3 +10,4 @@ mod open;
 pub(crate) mod server;
 mod service;
 pub(crate) mod settings;
+mod verify;

@@ -103,7 +103,7 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
         Query::Withdraw => Command::Withdraw,
         Query::Release(copy) => Command::Release(copy),
-        Query::Verify => Command::Verify,
+        Query::Verify => return super::verify::whole_volume(handle, asker).map(Response::Verified),
         Query::PreviewAccept => return handle.command(Command::PreviewAccept).map(response),
         Query::TakeHold(shown) => Command::EvictExactly(Whose::Peers, shown),
         Query::ReleaseHold(shown) => Command::EvictExactly(Whose::Own, shown),

@@ -19,7 +19,7 @@ use crate::reader::{Job, Reader, SessionJob};
 use crate::versions::Versions;
 use crate::wire::{Hash, Ordered, VerifyMessage, hash};
 
-const MAX_EXAMPLES: usize = 16;
+const ALL: Range<u32> = 0..u32::MAX;
 /// The follower reads no more than this of one stretch. If it has more, they differ anyway.
 const MAX_STRETCH_BLOCKS: usize = 4096;
 
@@ -28,6 +28,7 @@ type Hashes = Vec<(u32, Option<Hash>)>;
 
 #[derive(Default)]
 struct Run {
+    blocks: Range<u32>,
     next_block: Option<u32>,
     /// By first block: whichever node's hashes came first.
     stretches: BTreeMap<u32, Option<Hashes>>,
@@ -40,6 +41,7 @@ struct Run {
 /// One node's pass over its copies.
 #[derive(Default)]
 struct Copies {
+    blocks: Range<u32>,
     version: VersionId,
     next_block: u32,
     is_reading: bool,
@@ -48,17 +50,27 @@ struct Copies {
 }
 
 impl Copies {
+    fn of(blocks: Range<u32>) -> Copies {
+        Copies { next_block: blocks.start, blocks, ..Copies::default() }
+    }
+
     /// The next few blocks that are in a slot which the volume does not have, if any are known yet.
     /// `None` at the end.
     fn next_entries(&mut self, versions: &Versions, enough: usize) -> Option<Vec<(u32, Entry)>> {
         let (contents, volume) = (versions.contents(), versions.volume());
         let version = versions.catalogue().versions().filter(|&it| it >= self.version).min()?;
-        let from = if version == self.version { self.next_block } else { 0 };
+        let from = if version == self.version { self.next_block } else { self.blocks.start };
+        let last = self.blocks.end.min(versions.volume_blocks());
+        if from >= last {
+            return None;
+        }
         let reach = contents.reach_of_differences([version, volume], from, enough);
         let reach = reach.filter(|_| !contents.is_excerpt(version));
-        let blocks = from..reach.unwrap_or(u32::MAX).min(versions.volume_blocks());
+        let blocks = from..reach.unwrap_or(u32::MAX).min(last);
         let map = versions.map();
         let entries = match contents.is_excerpt(version) {
+            // It has few blocks, so the first part reads them all.
+            true if from > 0 => Some(Vec::new()),
             true => map.slots_among(version, contents.set(Set::Changed(version))),
             false => map
                 .differences([version, volume], blocks.clone())
@@ -66,8 +78,8 @@ impl Copies {
         };
         let Some(entries) = entries else { return Some(Vec::new()) };
         (self.version, self.next_block) = match blocks.end {
-            end if end < versions.volume_blocks() => (version, end),
-            _ => (VersionId(version.0 + 1), 0),
+            end if end < last => (version, end),
+            _ => (VersionId(version.0 + 1), self.blocks.start),
         };
         Some(entries)
     }
@@ -75,7 +87,7 @@ impl Copies {
 
 #[derive(Default)]
 pub(super) struct Verifier {
-    commands: Vec<CommandId>,
+    commands: Vec<(CommandId, Range<u32>)>,
     run: Option<Run>,
     copies: Option<Copies>,
     /// Once [`Self::has_run`] has been asked: its answer.
@@ -83,16 +95,16 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
-    /// A command that finds a comparison running shares its result.
-    pub(super) fn start(&mut self, out: &mut Out, leads: bool, command: CommandId) {
-        self.commands.push(command);
-        self.ask(out, leads);
+    /// A command that finds the same comparison running shares its result, and waits for any other.
+    pub(super) fn start(&mut self, out: &mut Out, leads: bool, id: CommandId, blocks: Range<u32>) {
+        self.commands.push((id, blocks.clone()));
+        self.ask(out, leads, blocks);
     }
 
     /// Whether a comparison has ended since the first call, which starts one.
     pub(super) fn has_run(&mut self, out: &mut Out, leads: bool) -> bool {
         if self.has_run.is_none() {
-            self.ask(out, leads);
+            self.ask(out, leads, ALL);
         }
         *self.has_run.get_or_insert(false)
     }
@@ -102,20 +114,25 @@ impl Verifier {
         self.has_run = None;
     }
 
-    fn ask(&mut self, out: &mut Out, leads: bool) {
+    fn ask(&mut self, out: &mut Out, leads: bool, blocks: Range<u32>) {
         if leads {
-            self.running(out);
+            self.running(out, blocks);
         } else {
-            out.send(Lane::Control, VerifyMessage::Start);
+            out.send(Lane::Control, VerifyMessage::Start(blocks));
         }
     }
 
-    fn running(&mut self, out: &mut Out) -> &mut Run {
+    fn running(&mut self, out: &mut Out, blocks: Range<u32>) -> &mut Run {
+        let next_block = blocks.start;
         if self.run.is_none() {
-            out.send(Lane::Control, VerifyMessage::ReadCopies);
-            self.copies = Some(Copies::default());
+            out.send(Lane::Control, VerifyMessage::ReadCopies(blocks.clone()));
+            self.copies = Some(Copies::of(blocks.clone()));
         }
-        self.run.get_or_insert_with(|| Run { next_block: Some(0), ..Run::default() })
+        self.run.get_or_insert_with(|| Run {
+            blocks,
+            next_block: Some(next_block),
+            ..Run::default()
+        })
     }
 
     pub(super) fn receive(
@@ -125,9 +142,9 @@ impl Verifier {
         message: VerifyMessage,
     ) -> Result<(), LinkLoss> {
         match (message, leads) {
-            (VerifyMessage::Start, true) => self.running(out).peer_asked = true,
-            (VerifyMessage::ReadCopies, false) if self.copies.is_none() => {
-                self.copies = Some(Copies::default())
+            (VerifyMessage::Start(blocks), true) => self.running(out, blocks).peer_asked = true,
+            (VerifyMessage::ReadCopies(blocks), false) if self.copies.is_none() => {
+                self.copies = Some(Copies::of(blocks))
             }
             (VerifyMessage::CopiesRead { repaired, damaged }, true) => {
                 self.count_copies(repaired, damaged)
@@ -135,7 +152,9 @@ impl Verifier {
             (VerifyMessage::Checked { start, hashes, repaired }, true) => {
                 self.compare(start, hashes, repaired)
             }
-            (VerifyMessage::Finished(result), false) => self.answer(out, &result),
+            (VerifyMessage::Finished(result, blocks), false) => {
+                self.finish(out, false, &blocks, &result)
+            }
             _ => return Err(LinkLoss::BadMessage),
         }
         Ok(())
@@ -194,22 +213,27 @@ impl Verifier {
     ) {
         let Some(run) = &mut self.run else { return };
         let (at_once, blocks) = if clients_are_writing { (1, 64) } else { (8, 256) };
-        while let Some(start) = run.next_block.filter(|_| run.stretches.len() < at_once) {
+        let end = run.blocks.end.min(versions.volume_blocks());
+        while let Some(start) =
+            run.next_block.filter(|&it| it < end && run.stretches.len() < at_once)
+        {
             let slice = versions.map().slice(versions.volume(), start, blocks);
-            let Some(Slice { entries, next }) = slice else { return };
-            run.next_block = next.filter(|&next| next < versions.volume_blocks());
+            let Some(Slice { mut entries, next }) = slice else { return };
+            entries.retain(|(block, _)| *block < end);
+            run.next_block = next.filter(|&next| next < end);
             run.stretches.insert(start, None);
-            feed.send_in_order(Ordered::Check(
-                start..run.next_block.unwrap_or(versions.volume_blocks()),
-            ));
+            feed.send_in_order(Ordered::Check(start..run.next_block.unwrap_or(end)));
             reader.start(versions, entries, Job::Session(out.link, SessionJob::Verify(start)));
         }
         if let Some(run) = self.run.take_if(|run| run.stretches.is_empty() && run.copies_read >= 2)
         {
-            self.answer(out, &run.result);
             if run.peer_asked {
-                out.send(Lane::Control, VerifyMessage::Finished(run.result));
+                out.send(
+                    Lane::Control,
+                    VerifyMessage::Finished(run.result.clone(), run.blocks.clone()),
+                );
             }
+            self.finish(out, true, &run.blocks, &run.result);
         }
     }
 
@@ -262,20 +286,28 @@ impl Verifier {
         {
             result.compared_blocks += 1;
             result.differing_blocks += u64::from(!same);
-            if !same && result.examples.len() < MAX_EXAMPLES {
+            if !same && result.examples.len() < Verification::MAX_EXAMPLES {
                 result.examples.push(block);
             }
         }
     }
 
-    fn answer(&mut self, out: &mut Out, result: &Verification) {
-        if self.has_run == Some(false) {
+    /// Answers those who asked for these blocks, and begins on what is still asked for.
+    fn finish(&mut self, out: &mut Out, leads: bool, blocks: &Range<u32>, result: &Verification) {
+        if self.has_run == Some(false) && *blocks == ALL {
             (self.has_run, out.goes_on) = (Some(true), true);
         }
-        self.commands.drain(..).for_each(|id| out.answer(id, Ok(Answer::Verified(result.clone()))));
+        for (id, _) in self.commands.extract_if(.., |it| it.1 == *blocks) {
+            out.answer(id, Ok(Answer::Verified(result.clone())));
+        }
+        let whole = (self.has_run == Some(false)).then_some(ALL);
+        if let Some(next) = whole.or(self.commands.first().map(|it| it.1.clone())) {
+            self.ask(out, leads, next);
+            out.goes_on = true;
+        }
     }
 
     pub(super) fn end(self, out: &mut Out) {
-        self.commands.into_iter().for_each(|id| out.answer(id, Err(Refusal::Interrupted)));
+        self.commands.into_iter().for_each(|(id, _)| out.answer(id, Err(Refusal::Interrupted)));
     }
 }

@@ -1,5 +1,7 @@
 //! Reading both disks: for an operator, or before a node gives up a version or a disk.
 
+use std::ops::Range;
+
 use minicbor::{Decode, Encode};
 use strum::{EnumCount, EnumDiscriminants};
 use twinvol_store::BlockSet;
@@ -13,7 +15,7 @@ use crate::api::Verification;
 pub(crate) enum VerifyMessage {
     /// From the follower, whose operator asked.
     #[n(0)]
-    Start,
+    Start(#[n(0)] Range<u32>),
     #[n(1)]
     Checked {
         #[n(0)]
@@ -24,10 +26,10 @@ pub(crate) enum VerifyMessage {
         repaired: u64,
     },
     #[n(2)]
-    Finished(#[n(0)] Verification),
+    Finished(#[n(0)] Verification, #[n(1)] Range<u32>),
     /// From the leader.
     #[n(3)]
-    ReadCopies,
+    ReadCopies(#[n(0)] Range<u32>),
     #[n(4)]
     CopiesRead {
         #[n(0)]

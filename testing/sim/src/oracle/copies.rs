@@ -285,7 +285,7 @@ impl Oracle {
                     Image { version, freezes, made: self.tick, ..Image::default() },
                 );
             }
-            (Command::Verify, Some(Ok(Answer::Verified(found)))) => {
+            (Command::Verify(_), Some(Ok(Answer::Verified(found)))) => {
                 let damage = self.damage.iter().filter(|damage| !damage.is_gone);
                 let damaged = BTreeSet::from_iter(damage.map(|damage| damage.block));
                 assert!(

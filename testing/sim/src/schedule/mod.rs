@@ -605,7 +605,7 @@ impl Schedule {
             }
             Act::Compare => Command::Compare,
             Act::Release => Command::Release(self.any_copy()),
-            Act::Verify => Command::Verify,
+            Act::Verify => Command::Verify(0..u32::MAX),
             Act::Promote if !self.world.oracle.is_promoting(side) => {
                 Command::Promote { copy: self.any_copy(), force: self.rng.bool() }
             }

@@ -139,7 +139,7 @@ fn plain_commands() -> impl Iterator<Item = Command> {
         Freeze,
         Stop,
         Unfence,
-        Verify,
+        Verify(0..u32::MAX),
         Withdraw,
     ]
     .into_iter()

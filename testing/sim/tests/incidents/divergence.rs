@@ -495,7 +495,7 @@ fn a_withdrawal_at_any_step_says_truly_whether_it_came_in_time() {
 
 #[test]
 fn verify_repairs_a_copy_on_either_node_and_says_if_it_cannot() {
-    let verify = |pair: &mut Pair, side| match pair.command(side, Command::Verify) {
+    let verify = |pair: &mut Pair, side| match pair.command(side, Command::Verify(0..u32::MAX)) {
         Ok(twinvol_mirror::Answer::Verified(it)) => {
             [it.repaired_blocks, it.damaged_copy_blocks, it.differing_blocks]
         }

@@ -389,7 +389,8 @@ fn s25_the_last_block_alone_is_resynced_at_any_size() {
 fn s26_verify_under_load_finds_planted_damage_and_nothing_else() {
     let mut pair = filled_pair(26);
     assert!(pair.damage_block(B, 20, true));
-    let (verify, mut blocks) = (pair.start_command(A, Command::Verify), (0..8).cycle());
+    let (verify, mut blocks) =
+        (pair.start_command(A, Command::Verify(0..u32::MAX)), (0..8).cycle());
     let answer = loop {
         Side::BOTH.into_iter().for_each(|side| _ = pair.begin_write(side, blocks.next().unwrap()));
         pair.run_for(millis(1));
@@ -402,4 +403,18 @@ fn s26_verify_under_load_finds_planted_damage_and_nothing_else() {
     assert_eq!((found.differing_blocks, found.repaired_blocks), (0, 1));
     pair.separate();
     assert!(pair.try_read(B, Export::Volume, 20).is_ok());
+}
+
+#[test]
+fn parts_that_both_nodes_verify_at_once_each_get_their_own_answer() {
+    let mut pair = filled_pair(26);
+    assert!(pair.damage_block(B, 20, true));
+    let parts = [(A, 0..3), (B, 3..20), (A, 20..21), (B, 21..25)];
+    let asked = parts.map(|(side, blocks)| pair.start_command(side, Command::Verify(blocks)));
+    pair.run_for(millis(500));
+    let found = asked.map(|id| match pair.take_answer(id) {
+        Some(Ok(Answer::Verified(it))) => (it.compared_blocks, it.repaired_blocks),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(found, [(3, 0), (17, 0), (1, 1), (4, 0)]);
 }

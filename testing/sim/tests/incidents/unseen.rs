@@ -240,6 +240,6 @@ fn a_switch_a_freeze_and_a_verify_do_not_wait_for_it() {
     pair.split_writing(A, &[1, 2], &[]);
     pair.heal_until(State::Connected);
     pair.command(B, Command::Freeze).unwrap();
-    pair.command(B, Command::Verify).unwrap();
+    pair.command(B, Command::Verify(0..u32::MAX)).unwrap();
     assert!(!holds_others_up(&pair, client));
 }
