@@ -36,9 +36,9 @@ for offset in [size - 4095, size, 2**63, 2**64 - 1]:
     fails(['ENOSPC'], h.zero, 4096, offset)
 fails(['EINVAL', 'EOVERFLOW'], h.pread, 48 << 20, 0)
 fails(['EINVAL'], h.pwrite, b'x', 0, 1 << 15)
-assert h.pread(7, 0) == b'block 0'
 ";
-    nbdsh(&pair.b.uri(), &["base:allocation"], script);
+    let script = format!("{script}assert h.pread(7, 0) == bytes({:?})", &record.content(0)[..7]);
+    nbdsh(&pair.b.uri(), &["base:allocation"], &script);
     pair.assert_level(&record);
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 
 use twinvol_host::disk::Files;
+use twinvol_load::Content;
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
 
@@ -189,7 +190,7 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
     let (mut refused, mut survived) = (0, 0);
     for name in store_files() {
         let is_metadata =
-            |page: &[u8]| !page.starts_with(b"block ") && page.iter().any(|&b| b != 0);
+            |page: &[u8]| !Content::of_this_process().is_data(page) && page.iter().any(|&b| b != 0);
         let (original, path) = (sound.join(name), data_dir(node).join(name));
         let bytes = fs::read(&original).unwrap();
         for page in random.choose_multiple(pages(&original, is_metadata), 30) {

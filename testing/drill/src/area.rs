@@ -3,9 +3,9 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use twinvol_load::{Content, SECTOR_BYTES, SECTORS_PER_BLOCK, Tag};
 use twinvol_rig::nbd::{self, Client};
 
-use crate::content::{Content, SECTOR_BYTES, SECTORS_PER_BLOCK, Value};
 use crate::record::Image;
 
 /// No request crosses the end of an extent.
@@ -44,11 +44,11 @@ impl Area {
 
     /// Reads a copy, which may lack some blocks.
     pub fn read_copy(&self, client: &mut Client) -> nbd::Result<Image> {
-        let mut image = vec![Value::UNKNOWN; self.sectors() as usize];
+        let mut image = vec![Tag::UNKNOWN; self.sectors() as usize];
         let mut read = |sector: u32, sectors: u32| {
             match client.read(self.offset(sector), bytes(sectors)) {
                 Ok(data) => image[sector as usize..][..sectors as usize]
-                    .copy_from_slice(&self.content.identify(sector, &data)),
+                    .copy_from_slice(&self.content.identify(self.offset(sector), &data)),
                 Err(nbd::Error::Failed(_)) => return Ok(false),
                 Err(error) => return Err(error),
             }

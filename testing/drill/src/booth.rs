@@ -12,10 +12,10 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::Result;
+use twinvol_load::Tag;
 use twinvol_rig::RaiseOnDrop;
 use twinvol_rig::nbd::{self, Client};
 
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::depot::Depot;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, Time};
@@ -48,7 +48,7 @@ pub(crate) struct Booth<'a> {
 struct Counter<'a> {
     depot: &'a Depot,
     recorder: &'a Recorder,
-    tag: Value,
+    tag: Tag,
     next: AtomicU32,
     selling: [AtomicBool; 2],
     sales: Mutex<Vec<Sale>>,
@@ -66,7 +66,7 @@ impl Counter<'_> {
     }
 
     fn data(&self, serial: u32) -> Vec<u8> {
-        self.depot.area.content.make(self.tag, serial * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
+        self.depot.area.content.make(self.tag, self.offset(serial), BLOCK_BYTES as usize)
     }
 
     /// Until it is `closed`, or the connection ends.
@@ -98,7 +98,7 @@ impl Counter<'_> {
 impl<'a> Booth<'a> {
     pub(crate) fn new(stage: &'a Stage<'a>) -> Self {
         let &Stage { depot, recorder, .. } = stage;
-        let tag = Value(stage.rng.borrow_mut().u32(1..1 << 31));
+        let tag = Tag(stage.rng.borrow_mut().u32(1..1 << 31));
         let (next, selling, sales, failures) = Default::default();
         let counter = Counter { depot, recorder, tag, next, selling, sales, failures };
         Booth { stage, counter, hidden: Cell::new(None) }

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use twinvol_load::Tag;
 use twinvol_rig::RaiseOnDrop;
 
 use crate::check::check;
-use crate::content::Value;
 use crate::depot::Depot;
 use crate::disk::FileSystem;
 use crate::load::{Load, Shape};
@@ -180,7 +180,7 @@ impl Campaign<'_> {
         let cast = Cast { writer, both_write: rng.u8(..5) < 2, victim, flaps: self.plan.flaps };
         let image = match last.map(|last| &last.ending) {
             Some(Ending::Level { images, .. } | Ending::Diverged { images }) => images[0].clone(),
-            _ => vec![Value::ZERO; depot.area.sectors() as usize],
+            _ => vec![Tag::ZEROS; depot.area.sectors() as usize],
         };
         let opening = Opening { image, ..Opening::default() };
         let title = format!("{name}: {cast:?}, {shape:?}");

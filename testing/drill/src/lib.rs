@@ -9,7 +9,7 @@
 //! | [`campaign`] | Draws scenarios, plays each as a round, and keeps what fails. Start here |
 //! | `scenario` | What befalls the pair in a round, told with the faults and commands of `stage` |
 //! | `depot`, [`disk`] | The pair under test, and its disks, which can lose power |
-//! | `load`, `booth` | The clients. They write [`content`] to the [`area`], or beside it |
+//! | `load`, `booth` | The clients. They write to the [`area`], or beside it |
 //! | `recorder`, [`record`] | All that was sent and seen |
 //! | [`check`], [`promise`] | The rules for that record, and the score |
 //! | [`remote`] | Only the load and the check, for nodes on other machines |
@@ -19,7 +19,6 @@ pub mod area;
 mod booth;
 pub mod campaign;
 pub mod check;
-pub mod content;
 pub mod converted;
 mod depot;
 pub mod disk;

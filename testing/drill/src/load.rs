@@ -5,11 +5,11 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use fastrand::Rng;
+use twinvol_load::SECTORS_PER_BLOCK;
 use twinvol_rig::RaiseOnDrop;
 use twinvol_rig::nbd::{self, Client};
 
 use crate::area::EXTENT_SECTORS;
-use crate::content::SECTORS_PER_BLOCK;
 use crate::record::{NODES, Node, Outcome};
 use crate::recorder::{Kind, Order, Recorder};
 

@@ -8,8 +8,9 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+pub use twinvol_load::Outcome;
+use twinvol_load::{SECTORS_PER_BLOCK, Tag};
 
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::Promise;
 
 /// Microseconds since the round began, plus [`FIRST_MOMENT`].
@@ -27,7 +28,7 @@ pub fn peer(node: Node) -> Node {
 }
 
 /// One value for each sector under test.
-pub type Image = Vec<Value>;
+pub type Image = Vec<Tag>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Round {
@@ -87,22 +88,10 @@ pub struct Connection {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
-    /// Trims and zeroings write [`Value::ZERO`].
-    Write(Value),
+    /// Trims and zeroings write [`Tag::ZEROS`].
+    Write(Tag),
     /// Empty unless acknowledged.
-    Read(Vec<Value>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Outcome {
-    Acknowledged,
-    /// The node replied with this NBD error.
-    Refused(u32),
-    /// The connection ended before a reply.
-    Lost,
-    /// The client closed the connection, and did not wait for a reply.
-    Abandoned,
-    TimedOut,
+    Read(Vec<Tag>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

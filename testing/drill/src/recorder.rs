@@ -3,20 +3,18 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::Duration;
 
+use twinvol_load::{self as load, Exchange, Flight, Job, Tag};
 use twinvol_rig::nbd::{self, Client};
 
 use crate::area::{Area, bytes};
-use crate::content::Value;
 use crate::promise::Promise;
 use crate::record::{
     Action, Connection, Denial, Event, FIRST_MOMENT, Image, Inspection, Node, Outcome, Request,
     Round, Sample, Time, What,
 };
 
-/// Unique in the process, so that no round can mistake another's data for its own.
-static NEXT_TAG: AtomicU32 = AtomicU32::new(1);
 static NEXT_CONNECTION: AtomicU32 = AtomicU32::new(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,14 +37,15 @@ pub(crate) struct Session {
     node: Node,
     connection: Connection,
     client: Client,
-    /// Sent, and not yet in the record. Each one's cookie is its index.
-    in_flight: Vec<Request>,
+    /// Sent, and not yet in the record. Each has its order, and its number on this connection.
+    flight: Flight<(usize, Order)>,
+    sent: usize,
     health: nbd::Result<()>,
 }
 
 pub(crate) struct Recorder {
     pub(crate) area: Area,
-    began: Instant,
+    began: Duration,
     resumed_at: Time,
     round: Mutex<Round>,
 }
@@ -56,11 +55,15 @@ impl Recorder {
     pub(crate) fn new(area: Area, round: Round) -> Recorder {
         let ends = round.requests.iter().map(|r| r.end).chain(round.samples.iter().map(|s| s.end));
         let resumed_at = ends.max().map_or(FIRST_MOMENT, |end| end + 1);
-        Recorder { area, began: Instant::now(), resumed_at, round: Mutex::new(round) }
+        Recorder { area, began: load::now(), resumed_at, round: Mutex::new(round) }
     }
 
     pub(crate) fn now(&self) -> Time {
-        self.resumed_at + Time::try_from(self.began.elapsed().as_micros()).unwrap_or(Time::MAX)
+        self.time(load::now())
+    }
+
+    fn time(&self, at: Duration) -> Time {
+        self.resumed_at + Time::try_from((at - self.began).as_micros()).unwrap_or(Time::MAX)
     }
 
     pub(crate) fn round(&self) -> MutexGuard<'_, Round> {
@@ -139,7 +142,8 @@ impl Recorder {
             let denial = Denial { node, start: connection.opened, end: self.now(), reason };
             self.round().denials.push(denial);
         })?;
-        Ok(Session { node, connection, client, in_flight: Vec::new(), health: Ok(()) })
+        let flight = Flight::new(self.area.content);
+        Ok(Session { node, connection, client, flight, sent: 0, health: Ok(()) })
     }
 
     /// Sends all the orders, then collects their replies.
@@ -150,29 +154,19 @@ impl Recorder {
 
     /// Follow with [`Self::collect`] or [`Self::abandon`].
     pub(crate) fn send(&self, session: &mut Session, orders: &[Order]) {
-        let (node, connection) = (session.node, session.connection);
-        for &Order { kind, sector, sectors } in orders {
-            let (offset, length) = (self.area.offset(sector), bytes(sectors));
-            let data;
-            let (action, message) = match kind {
-                Kind::Read => (Action::Read(Vec::new()), nbd::Request::Read { offset, length }),
-                Kind::Trim => (Action::Write(Value::ZERO), nbd::Request::Trim { offset, length }),
-                Kind::Zero => {
-                    (Action::Write(Value::ZERO), nbd::Request::WriteZeroes { offset, length })
-                }
-                Kind::Write => {
-                    let tag = Value(NEXT_TAG.fetch_add(1, Ordering::Relaxed));
-                    data = self.area.content.make(tag, sector, sectors);
-                    (Action::Write(tag), nbd::Request::Write { offset, data: &data, fua: false })
-                }
+        for &order in orders {
+            let kind = match order.kind {
+                Kind::Read => load::Kind::Read,
+                Kind::Write => load::Kind::Write(Tag::fresh()),
+                Kind::Trim => load::Kind::Trim,
+                Kind::Zero => load::Kind::WriteZeroes,
             };
-            let (start, outcome) = (self.now(), Outcome::Lost);
-            let (cookie, end) = (session.in_flight.len() as u64, start);
-            let is_trim = matches!(kind, Kind::Trim);
-            let request =
-                Request { node, connection, sector, sectors, start, end, action, is_trim, outcome };
-            session.in_flight.push(request);
-            session.health = session.client.halves().0.send(cookie, message);
+            let job =
+                Job { kind, offset: self.area.offset(order.sector), bytes: bytes(order.sectors) };
+            session.sent += 1;
+            let sender = session.client.halves().0;
+            let queued = session.flight.queue(sender, job, (session.sent, order));
+            session.health = queued.and_then(|()| sender.push());
             if session.health.is_err() {
                 break;
             }
@@ -182,36 +176,37 @@ impl Recorder {
     /// Closes the connection without reading a reply.
     pub(crate) fn abandon(&self, session: Session) {
         drop(session.client);
-        let (end, outcome) = (self.now(), Outcome::Abandoned);
-        let requests = session.in_flight.into_iter();
-        self.round().requests.extend(requests.map(|request| Request { end, outcome, ..request }));
+        self.enter(session.node, session.connection, session.flight.give_up(Outcome::Abandoned));
     }
 
     pub(crate) fn collect(&self, session: &mut Session) -> Vec<Request> {
-        let mut requests = std::mem::take(&mut session.in_flight);
-        for _ in 0..requests.len() {
-            if session.health.is_err() {
-                break;
-            }
-            session.health = session.client.halves().1.receive().map(|reply| {
-                let index = usize::try_from(reply.cookie).expect("the client checks cookies");
-                let request = &mut requests[index];
-                request.end = self.now();
-                request.outcome = reply
-                    .result
-                    .as_ref()
-                    .map_or_else(|&errno| Outcome::Refused(errno), |_| Outcome::Acknowledged);
-                if let (Action::Read(values), Ok(data)) = (&mut request.action, reply.result) {
-                    *values = self.area.content.identify(request.sector, &data);
-                }
-            });
+        let mut ended = Vec::new();
+        while session.health.is_ok() && !session.flight.is_empty() {
+            let exchange = session.flight.receive(session.client.halves().1);
+            session.health = exchange.map(|exchange| ended.push(exchange));
         }
-        for request in requests.iter_mut().filter(|request| request.outcome == Outcome::Lost) {
-            request.end = self.now();
-            if matches!(session.health, Err(nbd::Error::TimedOut)) {
-                request.outcome = Outcome::TimedOut;
-            }
+        if let Err(error) = &session.health {
+            ended.extend(session.flight.give_up(Outcome::after(error)));
         }
+        self.enter(session.node, session.connection, ended)
+    }
+
+    /// Adds them to the record, in the order in which they were sent.
+    fn enter(
+        &self,
+        node: Node,
+        connection: Connection,
+        mut ended: Vec<Exchange<(usize, Order)>>,
+    ) -> Vec<Request> {
+        ended.sort_by_key(|exchange| exchange.note.0);
+        let requests = Vec::from_iter(ended.into_iter().map(|exchange| {
+            let (_, Order { kind, sector, sectors }) = exchange.note;
+            let (start, end) = (self.time(exchange.sent), self.time(exchange.ended));
+            let action =
+                exchange.job.kind.leaves().map_or(Action::Read(exchange.sectors), Action::Write);
+            let (is_trim, outcome) = (kind == Kind::Trim, exchange.outcome);
+            Request { node, connection, sector, sectors, start, end, action, is_trim, outcome }
+        }));
         self.round().requests.extend_from_slice(&requests);
         requests
     }

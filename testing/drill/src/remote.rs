@@ -13,12 +13,12 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+use twinvol_load::Tag;
 use twinvol_rig::nbd::{self, Client, Uri};
 use twinvol_rig::{PATIENCE, RaiseOnDrop};
 
 use crate::area::Area;
 use crate::check::check;
-use crate::content::Value;
 use crate::load::{Load, Shape, Spread};
 use crate::promise::Tally;
 use crate::record::{Ending, NODES, Node, Round, What};
@@ -87,7 +87,7 @@ pub fn load(plan: &LoadPlan) -> Result<Tally> {
     round.opening.image = filler
         .read_image(&mut filler.open(1, || connect(&plan.nbd[1], PATIENCE))?)
         .map_err(|request| anyhow!("cannot read the second node: {request:?}"))?;
-    ensure!(!round.opening.image.contains(&Value::GARBAGE), "the pair is not mirroring");
+    ensure!(!round.opening.image.contains(&Tag::GARBAGE), "the pair is not mirroring");
     drop(session);
 
     let recorder = &Recorder::new(area, round);

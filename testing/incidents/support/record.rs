@@ -1,28 +1,46 @@
 //! What a volume must hold, given what its clients were told.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::LazyLock;
 
+use twinvol_load::{BLOCK_BYTES, Content, Exchange, Flight, Job, Kind, Ledger, Tag};
 use twinvol_rig::Node;
-use twinvol_rig::nbd::{self, Client, Request};
+use twinvol_rig::nbd::{self, Client};
 
 use super::BLOCK;
 
-const BLOCK_LENGTH: u32 = 4096;
-const LABEL_BYTES: usize = 48;
 const IN_FLIGHT: usize = 64;
 
-/// Every write of the test run has its own version. Version 0 is a block of zeros.
-static NEXT_VERSION: AtomicU64 = AtomicU64::new(1);
+/// Of all connections, since a test may leave a request in flight while it does other things.
+static FLIGHT: LazyLock<Flight<()>> = LazyLock::new(|| Flight::new(Content::of_this_process()));
 
-/// For each block, its acknowledged version, then any whose writes were never answered.
 /// Clone it where the nodes part, to follow each side's version of the volume.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Record(BTreeMap<u64, Vec<u64>>);
+pub(crate) struct Record(Ledger);
+
+fn send(client: &mut Client, jobs: impl IntoIterator<Item = Job>) -> nbd::Result<()> {
+    let (sender, _) = client.halves();
+    jobs.into_iter().try_for_each(|job| FLIGHT.queue(sender, job, ()))?;
+    sender.push()
+}
+
+/// Takes so many replies. A refusal is returned only once all have come.
+fn receive(
+    client: &mut Client,
+    count: usize,
+    mut take: impl FnMut(Exchange<()>),
+) -> nbd::Result<()> {
+    let mut outcome = Ok(());
+    for _ in 0..count {
+        let exchange = FLIGHT.receive(client.halves().1)?;
+        outcome = exchange.outcome.ok().and(outcome);
+        take(exchange);
+    }
+    outcome
+}
 
 impl Record {
     /// Writes these blocks through `node`, and starts a record with them.
@@ -59,61 +77,43 @@ impl Record {
         client: &mut Client,
         blocks: impl IntoIterator<Item = u64>,
     ) -> nbd::Result<()> {
-        let (sender, _) = client.halves();
-        for block in blocks {
-            let version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
-            self.0.entry(block).or_insert_with(|| vec![0]).push(version);
-            let data = &content(block, version);
-            sender.queue(block, Request::Write { offset: block * BLOCK, data, fua: false })?;
-        }
-        sender.push()
+        let write = |block| Job::of_blocks(Kind::Write(Tag::fresh()), block, 1);
+        send(client, blocks.into_iter().map(write).inspect(|job| self.0.note_sent(job)))
     }
 
     /// Takes the replies to so many writes. A refusal is returned only once all have come.
     pub(crate) fn receive(&mut self, client: &mut Client, count: usize) -> nbd::Result<()> {
-        let mut outcome = Ok(());
-        for _ in 0..count {
-            let reply = client.halves().1.receive()?;
-            let versions = self.0.get_mut(&reply.cookie).expect("the cookie is one we sent");
-            match reply.result {
-                Ok(_) => drop(versions.drain(..versions.len() - 1)),
-                Err(errno) => outcome = Err(nbd::Error::Failed(errno)),
-            }
-        }
-        outcome
+        receive(client, count, |exchange| self.0.note(&exchange))
     }
 
     #[track_caller]
     pub(crate) fn trim(&mut self, node: &Node, blocks: Range<u64>) {
-        let length = u32::try_from((blocks.end - blocks.start) * BLOCK).unwrap();
-        node.client().trim(blocks.start * BLOCK, length).unwrap();
-        self.0.extend(blocks.map(|block| (block, vec![0])));
+        let mut client = node.client();
+        send(&mut client, [Job::of_blocks(Kind::Trim, blocks.start, blocks.count())]).unwrap();
+        self.receive(&mut client, 1).unwrap();
     }
 
     pub(crate) fn part(&self, blocks: Range<u64>) -> Record {
-        Record(self.0.range(blocks).map(|(block, versions)| (*block, versions.clone())).collect())
+        Record(self.0.clone().only(|block| blocks.contains(block)))
     }
 
     /// As if every write that was sent had been acknowledged.
     pub(crate) fn landed(&self) -> Record {
-        let newest = |versions: &[u64]| versions[versions.len() - 1..].to_vec();
-        Record(self.0.iter().map(|(block, versions)| (*block, newest(versions))).collect())
+        Record(self.0.clone().landed())
     }
 
     pub(crate) fn without(&self, blocks: &[u64]) -> Record {
-        let mut rest = self.clone();
-        rest.0.retain(|block, _| !blocks.contains(block));
-        rest
+        Record(self.0.clone().only(|block| !blocks.contains(block)))
     }
 
     /// Where both know a block, `later` is believed.
     pub(crate) fn add(&mut self, later: Record) {
-        self.0.extend(later.0);
+        self.0.overlay(later.0);
     }
 
     /// The bytes last acknowledged for a block.
     pub(crate) fn content(&self, block: u64) -> Vec<u8> {
-        content(block, self.versions(block)[0])
+        Content::of_this_process().make(self.0.last_acknowledged(block), block * BLOCK, BLOCK_BYTES)
     }
 
     #[track_caller]
@@ -123,7 +123,7 @@ impl Record {
 
     #[track_caller]
     pub(crate) fn assert_in(&self, client: &mut Client, place: &str) {
-        if let Err(error) = self.try_read(client, self.0.keys().copied(), place) {
+        if let Err(error) = self.try_read(client, self.0.blocks(), place) {
             panic!("reading {place}: {error}");
         }
     }
@@ -136,22 +136,15 @@ impl Record {
         blocks: impl IntoIterator<Item = u64>,
         place: &str,
     ) -> nbd::Result<()> {
-        let (sender, receiver) = client.halves();
         for batch in Vec::from_iter(blocks).chunks(IN_FLIGHT) {
-            for &block in batch {
-                sender
-                    .queue(block, Request::Read { offset: block * BLOCK, length: BLOCK_LENGTH })?;
-            }
-            sender.push()?;
-            let mut outcome = Ok(());
-            for _ in batch {
-                let reply = receiver.receive()?;
-                match reply.result {
-                    Ok(data) => self.assert_block(reply.cookie, &data, place),
-                    Err(errno) => outcome = Err(nbd::Error::Failed(errno)),
-                }
+            send(client, batch.iter().map(|&block| Job::of_blocks(Kind::Read, block, 1)))?;
+            let mut found = Vec::new();
+            let outcome = receive(client, batch.len(), |read| found.extend(read.found()));
+            for &(block, found) in &found {
+                self.assert_block(block, found, place);
             }
             outcome?;
+            assert_eq!(found.len(), batch.len(), "{place} replied to other requests");
         }
         Ok(())
     }
@@ -159,35 +152,18 @@ impl Record {
     #[track_caller]
     pub(crate) fn assert_in_image(&self, path: &Path) {
         let image = File::open(path).unwrap();
-        let mut data = vec![0; BLOCK_LENGTH as usize];
-        for &block in self.0.keys() {
+        let mut data = [0; BLOCK_BYTES];
+        for block in self.0.blocks() {
             image.read_exact_at(&mut data, block * BLOCK).unwrap();
-            self.assert_block(block, &data, super::text(path));
+            let found = Tag::of_block(&Content::of_this_process().identify(block * BLOCK, &data));
+            self.assert_block(block, found, super::text(path));
         }
     }
 
-    fn versions(&self, block: u64) -> &[u64] {
-        self.0.get(&block).map_or(&[0], Vec::as_slice)
-    }
-
     #[track_caller]
-    fn assert_block(&self, block: u64, data: &[u8], place: &str) {
-        let versions = self.versions(block);
-        assert!(
-            versions.iter().any(|&version| data == content(block, version)),
-            "block {block} of {place} should be version {versions:?}, but begins {:?}",
-            String::from_utf8_lossy(&data[..LABEL_BYTES]).trim_end_matches(['\0', ' ']),
-        );
+    fn assert_block(&self, block: u64, found: Tag, place: &str) {
+        if let Err(wrong) = self.0.check(block, found) {
+            panic!("on {place}, {wrong}");
+        }
     }
-}
-
-/// A label that a failure can show, then bytes that no other block or version has.
-fn content(block: u64, version: u64) -> Vec<u8> {
-    let mut data = vec![0; BLOCK_LENGTH as usize];
-    if version != 0 {
-        let label = format!("{:LABEL_BYTES$}", format!("block {block} version {version}"));
-        fastrand::Rng::with_seed(version).fill(&mut data);
-        data[..LABEL_BYTES].copy_from_slice(label.as_bytes());
-    }
-    data
 }

@@ -1,13 +1,13 @@
 //! Reads back what was written. A figure from a run that lost a write is worth nothing.
 
-use std::collections::HashMap;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use twinvol_load::{Content, Exchange, Mismatch, Tag, read_back};
 use twinvol_rig::join;
-use twinvol_rig::nbd::{self, Client, Request};
+use twinvol_rig::nbd::Client;
 
-use super::{BLOCK_BYTES, Endpoint, Tag};
+use super::Endpoint;
 
 const CONNECTIONS: usize = 4;
 const DEPTH: usize = 64;
@@ -28,46 +28,30 @@ pub(crate) fn check(
     checked.with_context(|| format!("checking {what}"))
 }
 
-fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Tag)>) -> Result<usize> {
-    let (mut sender, mut receiver) = client.split();
-    let length = u32::try_from(BLOCK_BYTES)?;
-    let mut in_flight = HashMap::new();
+fn check_share(mut client: Client, expected: impl Iterator<Item = (u64, Tag)>) -> Result<usize> {
     let mut checked = 0;
-    loop {
-        if !receiver.has_reply() || in_flight.is_empty() {
-            for (block, tag) in expected.by_ref().take(DEPTH - in_flight.len()) {
-                in_flight.insert(block, tag);
-                sender.queue(block, Request::Read { offset: block * u64::from(length), length })?;
-            }
-            sender.push()?;
-        }
-        if in_flight.is_empty() {
-            return Ok(checked);
-        }
-        let nbd::Reply { cookie: block, result } = receiver.receive()?;
-        let found = result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
-        compare(block, in_flight.remove(&block).context("a reply to nothing")?, &found)?;
+    read_back(DEPTH, &mut client, Content::of_this_process(), expected, |read| {
         checked += 1;
-    }
+        judge(&read, &[read.note])
+    })?;
+    Ok(checked)
 }
 
-pub(super) fn compare(block: u64, tag: Tag, found: &[u8]) -> Result<()> {
-    let mut wanted = [0; BLOCK_BYTES];
-    tag.fill(block, &mut wanted);
-    let zeros = |data: &[u8]| data.iter().all(|byte| *byte == 0);
-    ensure!(
-        found == wanted,
-        "WRONG DATA in block {block} (all zeros: expected {}, found {})",
-        zeros(&wanted),
-        zeros(found)
-    );
+/// Fails unless the request was acknowledged, and its blocks held these tags.
+pub(super) fn judge<Note>(exchange: &Exchange<Note>, wanted: &[Tag]) -> Result<()> {
+    exchange.outcome.ok().with_context(|| format!("block {}", exchange.job.first_block()))?;
+    let mut found = exchange.found();
+    for &wanted in wanted {
+        let (block, found) = found.next().context("a short read")?;
+        Mismatch::compare(block, found, wanted)?;
+    }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::load::{Pattern, Spec};
+    use crate::load::{BLOCK_BYTES, Pattern, Spec};
     use crate::yardsticks::Server;
 
     #[test]
@@ -78,12 +62,12 @@ mod tests {
             let spec = spec.pattern(Pattern::Skewed).at_most(4000).remembered();
             let record = spec.run_to_end(endpoint).unwrap();
             assert_eq!(record.count(), 4000);
-            assert_eq!(check("it", endpoint, record.contents()).unwrap(), record.blocks.len());
+            assert_eq!(check("it", endpoint, record.contents()).unwrap(), record.contents().len());
 
             let (block, tag) = record.contents().next().unwrap();
-            let mut older = [0; BLOCK_BYTES];
-            Tag::fresh().fill(block, &mut older);
-            endpoint.connect().unwrap().write(block * BLOCK_BYTES as u64, &older).unwrap();
+            let offset = block * BLOCK_BYTES as u64;
+            let older = Content::of_this_process().make(Tag::fresh(), offset, BLOCK_BYTES);
+            endpoint.connect().unwrap().write(offset, &older).unwrap();
             let error = check("it", endpoint, [(block, tag)].into_iter()).unwrap_err();
             assert!(format!("{error:#}").contains("WRONG DATA"), "{error:#}");
         }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::pattern::{BLOCK_BYTES, Job, Tag};
+use twinvol_load::{BLOCK_BYTES, Job, Kind, Tag};
+
+use super::record::Due;
 
 /// Of the writes that fall due between checkpoints. The rest are pages.
 pub(super) const COMMIT_SHARE: f64 = 0.1;
@@ -56,7 +58,7 @@ pub(super) struct Pages {
 
 impl Pages {
     /// A read of a place that was never written goes to the next that was, since holes cost nothing.
-    pub(super) fn draw(&self, block: u64, mix: Mix) -> Job {
+    pub(super) fn draw(&self, due: Duration, block: u64, mix: Mix) -> (Job, Due) {
         let blocks = match fastrand::u8(..100) {
             ..60 => 1,
             60..86 => 2,
@@ -67,9 +69,10 @@ impl Pages {
         match is_read.then(|| self.written.range(block..).next()).flatten() {
             Some((&block, _)) => {
                 let tags = (block..).take(blocks).map_while(|block| self.written.get(&block));
-                Job::checked_read(block, tags.copied().collect())
+                let tags = Vec::from_iter(tags.copied());
+                (Job::of_blocks(Kind::Read, block, tags.len()), Due::Read(due, tags))
             }
-            None => Job::write(block, blocks, Tag::fresh()),
+            None => (Job::of_blocks(Kind::Write(Tag::fresh()), block, blocks), Due::Request(due)),
         }
     }
 
@@ -107,7 +110,7 @@ impl Log {
             self.unsent = 0..0;
         }
         let blocks = start / BLOCK_BYTES as u64..end.div_ceil(BLOCK_BYTES as u64);
-        Job::write(self.first_block + blocks.start, blocks.count(), Tag::fresh())
+        Job::of_blocks(Kind::Write(Tag::fresh()), self.first_block + blocks.start, blocks.count())
     }
 }
 
@@ -153,7 +156,10 @@ mod tests {
         assert_eq!(record.commits.count(), 1000);
         assert_eq!(record.count() + record.reads.count(), 4000);
         assert!(record.reads.count() > 0);
-        assert_eq!(check("it", &server.endpoint, record.contents()).unwrap(), record.blocks.len());
+        assert_eq!(
+            check("it", &server.endpoint, record.contents()).unwrap(),
+            record.contents().len()
+        );
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The load generator: the same client for twinvol and for everything that it is compared with.
+//! The benchmark's loads: the same for twinvol and for everything that it is compared with.
 
 mod check;
 mod database;
@@ -11,6 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+pub(crate) use twinvol_load::{BLOCK_BYTES, Content, Tag, now};
 use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Namespace, Node, PATIENCE, join};
 
@@ -18,8 +19,8 @@ pub(crate) use check::check;
 use database::{COMMIT_SHARE, LOG_PLACES, Log, PAGE_PLACES, PLACE_BLOCKS, Pages};
 use lane::{Quota, Sink, Source, Stop};
 use pattern::Places;
-pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
-pub(crate) use record::{COMMITS, Latency, Record, now};
+pub(crate) use pattern::{Pattern, scatter};
+pub(crate) use record::{COMMITS, Latency, Record};
 
 /// A database lies in so many blocks at the start of the volume.
 pub(crate) const DATABASE_BLOCKS: u64 = (PAGE_PLACES + LOG_PLACES) * PLACE_BLOCKS as u64;

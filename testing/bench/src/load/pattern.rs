@@ -1,10 +1,8 @@
-//! Which blocks a load touches, and what it writes into them.
+//! Which blocks a load touches.
 
 use std::ops::Range;
 
 use fastrand::Rng;
-
-pub(crate) const BLOCK_BYTES: usize = 4096;
 
 /// The exponent of the skewed traffic: the same as fio's `zipf:1.1`.
 const ZIPF_EXPONENT: f64 = 1.1;
@@ -102,62 +100,6 @@ pub(crate) fn scatter(index: u64, places: u64) -> u64 {
         if place < places {
             return place;
         }
-    }
-}
-
-/// Names the contents of a write: with the block's number, it gives the bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Tag(u64);
-
-impl Tag {
-    pub(crate) const ZEROS: Tag = Tag(0);
-
-    pub(crate) fn fresh() -> Tag {
-        Tag(fastrand::u64(1..))
-    }
-
-    /// Incompressible, and different for every block and tag.
-    pub(crate) fn fill(self, first_block: u64, data: &mut [u8]) {
-        if self == Tag::ZEROS {
-            return data.fill(0);
-        }
-        for (block, data) in (first_block..).zip(data.chunks_mut(BLOCK_BYTES)) {
-            Rng::with_seed(self.0 ^ Rng::with_seed(block).u64(..)).fill(data);
-        }
-    }
-}
-
-/// One request.
-pub(super) struct Job {
-    pub block: u64,
-    pub blocks: usize,
-    pub kind: Kind,
-}
-
-pub(super) enum Kind {
-    Write(Tag),
-    Read,
-    /// With what each block must hold.
-    CheckedRead(Vec<Tag>),
-}
-
-impl Job {
-    pub(super) fn write(block: u64, blocks: usize, tag: Tag) -> Job {
-        Job { block, blocks, kind: Kind::Write(tag) }
-    }
-
-    pub(super) fn checked_read(block: u64, tags: Vec<Tag>) -> Job {
-        Job { block, blocks: tags.len(), kind: Kind::CheckedRead(tags) }
-    }
-
-    pub(super) fn offset(&self) -> u64 {
-        self.block * BLOCK_BYTES as u64
-    }
-
-    /// Each block that it changes, and to what.
-    pub(super) fn written(&self) -> impl Iterator<Item = (u64, Tag)> {
-        let tag = if let Kind::Write(tag) = self.kind { Some(tag) } else { None };
-        (self.block..).take(self.blocks).map_while(move |block| Some((block, tag?)))
     }
 }
 

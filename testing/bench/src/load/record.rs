@@ -1,40 +1,20 @@
 //! What a load has had answered: how long each request took, and what each block should hold.
 
-use std::collections::HashMap;
 use std::ops::{Deref, Range};
-use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use super::pattern::{Job, Kind, Tag};
+use twinvol_load::{Exchange, Ledger, Tag};
 
 pub(crate) const COMMITS: &str = "commits";
 const READS: &str = "reads";
 
-/// The time since the benchmark began. Loads, faults and plots all share this one clock.
-pub(crate) fn now() -> Duration {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    ORIGIN.elapsed()
-}
-
 /// When a request should have been sent. Latency counts from here.
 pub(super) enum Due {
     Request(Duration),
+    /// A database's read, with what each block must hold.
+    Read(Duration, Vec<Tag>),
     /// A write of a commit log, with the time of each commit in it.
     Commits(Vec<Duration>),
-}
-
-pub(super) struct Completion {
-    pub due: Due,
-    pub sent: Duration,
-    pub answered: Duration,
-    pub job: Job,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Written {
-    pub tag: Tag,
-    pub sent: Duration,
-    pub answered: Duration,
 }
 
 /// Small, since half an hour at 60,000 a second keeps a hundred million of them.
@@ -60,8 +40,8 @@ pub(crate) struct Record {
     pub commits: Timings,
     /// Of a database's reads.
     pub reads: Timings,
-    /// The last acknowledged write to each block, if the load was asked to remember.
-    pub blocks: HashMap<u64, Written>,
+    /// Empty, unless the load was asked to remember its writes.
+    pub ledger: Ledger,
 }
 
 /// Exact percentiles, in microseconds.
@@ -99,25 +79,30 @@ impl Deref for Record {
 }
 
 impl Record {
-    pub(super) fn add(&mut self, done: Completion, remember: bool) {
-        let Completion { due, sent, answered, job } = done;
-        match (due, &job.kind) {
-            (Due::Commits(commits), _) => {
-                commits.into_iter().for_each(|due| self.commits.add(due, sent, answered));
-            }
-            (Due::Request(due), Kind::CheckedRead(_)) => self.reads.add(due, sent, answered),
-            (Due::Request(due), _) => self.requests.add(due, sent, answered),
-        }
+    pub(super) fn add(&mut self, exchange: Exchange<Due>, remember: bool) {
         if remember {
-            let written =
-                job.written().map(|(block, tag)| (block, Written { tag, sent, answered }));
-            self.blocks.extend(written);
+            self.ledger.note(&exchange);
+        }
+        let Exchange { note, sent, ended, .. } = exchange;
+        match note {
+            Due::Commits(all) => all.into_iter().for_each(|due| self.commits.add(due, sent, ended)),
+            Due::Read(due, _) => self.reads.add(due, sent, ended),
+            Due::Request(due) => self.requests.add(due, sent, ended),
         }
     }
 
     /// What each remembered block should hold.
-    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
-        self.blocks.iter().map(|(block, written)| (*block, written.tag))
+    pub(crate) fn contents(&self) -> impl ExactSizeIterator<Item = (u64, Tag)> + Clone + Send {
+        self.ledger.acknowledged().iter().map(|(block, written)| (*block, written.tag))
+    }
+
+    /// At most so many of those, from all over the volume.
+    pub(crate) fn sample(&self, count: usize) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
+        fastrand::choose_multiple(self.contents(), count).into_iter()
+    }
+
+    pub(crate) fn has_written(&self, block: u64) -> bool {
+        self.ledger.acknowledged().contains_key(&block)
     }
 
     /// The timings that are shown apart, each with its name, if the load had any.

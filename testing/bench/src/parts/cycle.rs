@@ -300,10 +300,10 @@ impl Cycle<'_> {
 /// On each node: the volume is the winner's and holds nothing of the loser's; the copy holds all
 /// of the loser's, on top of what the two shared before the cut.
 fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
-    let only_losers = loser.record.blocks.keys().filter(|block| !winner.blocks.contains_key(block));
-    let volume = winner.contents().chain(only_losers.map(|block| (*block, Tag::ZEROS)));
-    let shared = winner.blocks.iter().filter(|(block, written)| {
-        written.answered < loser.cut_at && !loser.record.blocks.contains_key(block)
+    let only_losers = loser.record.contents().filter(|(block, _)| !winner.has_written(*block));
+    let volume = winner.contents().chain(only_losers.map(|(block, _)| (block, Tag::ZEROS)));
+    let shared = winner.ledger.acknowledged().iter().filter(|(block, written)| {
+        written.answered < loser.cut_at && !loser.record.has_written(**block)
     });
     let copy = loser.record.contents().chain(shared.map(|(block, write)| (*block, write.tag)));
     let mut checked = check_volumes(depot, volume)?;

@@ -100,7 +100,7 @@ impl Loads {
             std::fs::write(file, plot::latency_over_time(&row, &record, &[]))?;
             depot.reach("connected", None);
             for node in pair.nodes() {
-                check(&row, &Endpoint::volume_of(node), record.contents().take(CHECKED_BLOCKS))?;
+                check(&row, &Endpoint::volume_of(node), record.sample(CHECKED_BLOCKS))?;
             }
         }
         Ok(())

@@ -100,8 +100,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             let splits = depot.pair.node(side).count("separations_total");
             anyhow::ensure!(separated || splits == 0, "{row}: the pair split under the load");
             let reader = depot.pair.node(if separated { side } else { side.other() });
-            let ours =
-                record.contents().filter(|(block, _)| !background.blocks.contains_key(block));
+            let ours = record.contents().filter(|(block, _)| !background.has_written(*block));
             check(&row, &Endpoint::volume_of(reader), ours.take(CHECKED_BLOCKS))?;
         }
     }

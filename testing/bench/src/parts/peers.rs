@@ -84,7 +84,7 @@ fn serve(name: &str, server: &Server, time: Duration, sheet: &mut Sheet) -> Resu
         sheet.put(&row, CPU, (server.cpu()? - before).as_secs_f64() * 1e6 / record.count() as f64);
         sheet.put(&row, Lower("sent late p99 us"), record.lateness().p99);
         if let Some(remote) = &server.remote {
-            check(&row, remote, record.contents().take(1000))?;
+            check(&row, remote, record.sample(1000))?;
         }
     }
     Ok(())

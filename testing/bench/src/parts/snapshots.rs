@@ -144,7 +144,7 @@ fn cost(
     sheet.latency(&row, record.overall());
     sheet.put(&row, Lower("peak RSS, MiB"), depot.peak_rss_mib());
     for (snapshot, record) in taken {
-        check(&row, &snapshot, record.contents().take(CHECKED_BLOCKS))?;
+        check(&row, &snapshot, record.sample(CHECKED_BLOCKS))?;
     }
     Ok(record.per_second())
 }

@@ -52,7 +52,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     for node in depot.pair.nodes() {
         check(&node.settings.name, &Endpoint::volume_of(node), record.contents())?;
     }
-    let used = mib(disk_usage(&writer.settings.dir)?) / mib(bytes_of(record.blocks.len() as u64));
+    let used =
+        mib(disk_usage(&writer.settings.dir)?) / mib(bytes_of(record.contents().len() as u64));
     sheet.key(Lower("disk used / data held"), used);
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
     sheet.key(Higher("checkpoints"), writer.count("checkpoints_total") as f64);

@@ -19,7 +19,7 @@ use twinvol_store::{BlockSet, Forgery, Set};
 use super::{phase, seconds};
 use crate::forged::{self, FULL_SPLIT_BLOCKS, Stopped, on_both};
 use crate::load::{
-    Action, BLOCK_BYTES, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter,
+    Action, BLOCK_BYTES, Content, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter,
 };
 use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
@@ -185,7 +185,7 @@ impl Split {
             blocks.sort_unstable();
             for &block in blocks.iter().filter(|it| it.is_multiple_of(SAMPLE)) {
                 let mut data = vec![0; BLOCK_BYTES];
-                tag.fill(block.into(), &mut data);
+                Content::of_this_process().fill(tag, bytes_of(block.into()), &mut data);
                 forgery.data.entry(block).or_default().insert(owner, data.into());
             }
             let blocks = BlockSet::from_iter(blocks);
@@ -354,7 +354,7 @@ fn read_back(split: &Split, depot: &Depot, records: &[Record], times: &Times) ->
     // The loser's client stays. Each of its writes belongs on one side of the switch, and for
     // those near it the first node's volume says which.
     let mut client = Endpoint::volume_of(&depot.pair.a).connect()?;
-    for (&block, write) in &of_b.blocks {
+    for (&block, write) in of_b.ledger.acknowledged() {
         let is_in_volume = split.case != Case::Resolve
             || write.sent > times.level
             || (write.answered > times.asked && client.read(bytes_of(block), 4096)? != [0; 4096]);

@@ -6,22 +6,23 @@
 
 use std::collections::{HashMap, HashSet};
 
+use twinvol_load::Tag;
+
 use super::reads::answered_on;
 use super::timeline::Timeline;
 use super::writes::{OPENING, Write, Writes};
-use crate::content::Value;
 use crate::promise::{Promise, Tally};
 use crate::record::{NODES, Request, Round, Time, What};
 
 /// What one connection has seen of one sector.
 struct Seen {
-    value: Value,
+    value: Tag,
     /// When the read that showed it ended.
     at: Time,
     /// When the newest acknowledged write that it has shown was sent.
     floor: Time,
     /// What it has shown before, and only unacknowledged writes have hidden since.
-    hidden: Vec<Value>,
+    hidden: Vec<Tag>,
 }
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
@@ -30,7 +31,7 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
         let overrules =
             |what| matches!(what, What::Resolve { loser, .. } if loser.is_none_or(|l| l == node));
         let mut seen: HashMap<(u32, u32), Seen> = HashMap::new();
-        let mut replaced: HashSet<(u32, u32, Value)> = HashSet::new();
+        let mut replaced: HashSet<(u32, u32, Tag)> = HashSet::new();
         for read in answered_on(round, node) {
             let &Request { connection, start, end, .. } = read.request;
             if timeline.during(connection.opened, end, overrules).is_some() {
@@ -38,7 +39,7 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
             }
             let (mut again, mut breach) = (false, None);
             for (sector, value) in read.sectors() {
-                let opening = value != Value::ZERO && round.opening.image[sector as usize] == value;
+                let opening = value != Tag::ZEROS && round.opening.image[sector as usize] == value;
                 let untold = |w: &Write| w.acknowledged.is_none() && w.start <= end;
                 let may_vanish = writes.of(sector, value).any(untold);
                 let sent = match writes.with_tag(value) {
@@ -62,7 +63,7 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
                     breach = breach.or(Some((sector, value, last.value, last.at)));
                 }
                 // Zeros do not say who wrote them.
-                if last.value != value && last.value != Value::ZERO {
+                if last.value != value && last.value != Tag::ZEROS {
                     last.hidden.push(last.value);
                 }
                 if !may_vanish {

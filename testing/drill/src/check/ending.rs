@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
+use twinvol_load::{SECTORS_PER_BLOCK, Tag};
+
 use super::floors::Floors;
 use super::timeline::{Timeline, stops};
 use super::writes::{OPENING, Write, Writes};
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::{Promise, Tally};
 use crate::record::{
     CopyReading, Ending, Image, NEVER, NODES, ReplicaReading, Round, State, Time, What, peer,
@@ -191,7 +192,7 @@ fn check_copy(copy: &CopyReading, writes: &Writes, tally: &mut Tally) {
     let promise = if on_loser { Promise::CopyKeepsLoser } else { Promise::CopyOnWinner };
     let blocks = copy.expected.chunks(BLOCK).zip(copy.found.chunks(BLOCK));
     for (block, (expected, found)) in blocks.enumerate() {
-        if !expected.contains(&Value::UNKNOWN) {
+        if !expected.contains(&Tag::UNKNOWN) {
             tally.observe(promise, expected == found, || {
                 let at = expected.iter().zip(found).position(|(a, b)| a != b).unwrap_or(0);
                 let (id, node) = (&copy.id, copy.read_on);
@@ -238,7 +239,7 @@ fn check_resync_size(round: &Round, timeline: &Timeline, writes: &Writes, tally:
         .collect();
     // A tenth for framing, and 1 MiB for mirrored writes that one node had not yet seen confirmed.
     let allowed = meetings * (blocks.len() as u64 * 4096 * 11 / 10 + (1 << 20));
-    let in_use = round.opening.image.iter().filter(|&&value| value != Value::ZERO).count() as u64;
+    let in_use = round.opening.image.iter().filter(|&&value| value != Tag::ZEROS).count() as u64;
     if sent > 0 && allowed < in_use * 512 {
         tally.observe(Promise::CopiesOnlyChanges, sent <= allowed, || {
             format!("{sent} bytes sent in {meetings} meetings for {} blocks", blocks.len())

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
+use twinvol_load::{SECTORS_PER_BLOCK, Tag};
+
 use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{OPENING, Write, Writes};
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::{Promise, Tally};
 use crate::record::{
     Action, Connection, Ending, NEVER, NODES, Node, Request, Round, State, Time, What, peer,
@@ -57,11 +58,11 @@ fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floo
 
 pub(super) struct Read<'a> {
     pub(super) request: &'a Request,
-    values: &'a [Value],
+    values: &'a [Tag],
 }
 
 impl Read<'_> {
-    pub(super) fn sectors(&self) -> impl Iterator<Item = (u32, Value)> {
+    pub(super) fn sectors(&self) -> impl Iterator<Item = (u32, Tag)> {
         self.request.span().zip(self.values.iter().copied())
     }
 }
@@ -101,10 +102,10 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn sightings(&self, reads: &[Read]) -> Sightings {
         let outdated = self.round.opening.outdated[self.node].as_ref();
-        let sent = |(sector, value): (u32, Value)| match self.writes.with_tag(value) {
+        let sent = |(sector, value): (u32, Tag)| match self.writes.with_tag(value) {
             Some(write) => (write.node != self.node).then_some(write.start),
             // Zeros do not say who wrote them.
-            None if value == Value::ZERO => None,
+            None if value == Tag::ZEROS => None,
             None => outdated.is_some_and(|old| old[sector as usize] != value).then_some(OPENING),
         };
         let mut written_here: HashMap<u32, Time> = HashMap::new();
@@ -119,7 +120,7 @@ impl Reader<'_> {
         let mut sightings = Sightings::default();
         for read in reads {
             let &Request { start, end, connection, .. } = read.request;
-            let untouched = |&(sector, _): &(u32, Value)| {
+            let untouched = |&(sector, _): &(u32, Tag)| {
                 written_here.get(&(sector / SECTORS_PER_BLOCK)).is_none_or(|&first| first > end)
             };
             if let Some(newest) = read.sectors().filter(untouched).filter_map(sent).max() {
@@ -199,7 +200,7 @@ impl Reader<'_> {
                     let replaced = self.round.opening.disk_replaced.then_some(OPENING);
                     require(Promise::CatchesUpFirst, peers.at(sector, due).or(replaced));
                 }
-                let superseded = |old: &Vec<Value>| {
+                let superseded = |old: &Vec<Tag>| {
                     old[sector as usize] != self.round.opening.image[sector as usize]
                 };
                 if outdated.iter().flatten().any(superseded) && !opening_overruled {
@@ -263,7 +264,7 @@ impl Reader<'_> {
 }
 
 /// A sector, what it held, and its floor.
-type Breach = (u32, Value, Time);
+type Breach = (u32, Tag, Time);
 
 /// The promises that one read tested, each with its first breach, so that a read counts once.
 #[derive(Default)]

@@ -1,8 +1,9 @@
 //! What an operator's decision must make of a round that ended diverged.
 
+use twinvol_load::SECTORS_PER_BLOCK;
+
 use super::timeline::Timeline;
 use super::writes::{Write, Writes};
-use crate::content::SECTORS_PER_BLOCK;
 use crate::record::{Ending, Image, NEVER, NODES, Node, Round, peer};
 
 pub struct Aftermath {

@@ -1,7 +1,8 @@
 //! Hand-made records: each bad one differs from a good one in a single observation.
 
+use twinvol_load::Tag;
+
 use super::*;
-use crate::content::Value;
 use crate::promise::Promise::{self, *};
 use crate::record::*;
 
@@ -21,9 +22,9 @@ struct Story {
 }
 
 fn image(blocks: &[(u32, u32)]) -> Image {
-    let mut image = vec![Value(OLD); BLOCKS as usize * 8];
+    let mut image = vec![Tag(OLD); BLOCKS as usize * 8];
     for &(block, tag) in blocks {
-        image[block as usize * 8..][..8].fill(Value(tag));
+        image[block as usize * 8..][..8].fill(Tag(tag));
     }
     image
 }
@@ -61,17 +62,17 @@ impl Story {
     }
 
     fn write(self, node: Node, block: u32, tag: u32) -> Self {
-        self.request(node, block, Action::Write(Value(tag)), Outcome::Acknowledged)
+        self.request(node, block, Action::Write(Tag(tag)), Outcome::Acknowledged)
     }
 
     fn trim(self, node: Node, block: u32) -> Self {
-        let mut story = self.write(node, block, Value::ZERO.0);
+        let mut story = self.write(node, block, Tag::ZEROS.0);
         story.round.requests.last_mut().unwrap().is_trim = true;
         story
     }
 
     fn read(self, node: Node, block: u32, tag: u32) -> Self {
-        self.request(node, block, Action::Read(vec![Value(tag); 8]), Outcome::Acknowledged)
+        self.request(node, block, Action::Read(vec![Tag(tag); 8]), Outcome::Acknowledged)
     }
 
     fn reconnect(mut self) -> Self {
@@ -174,7 +175,7 @@ fn a_node_reads_its_own_latest_write() {
 
 #[test]
 fn garbage_and_data_from_elsewhere_or_the_future_are_caught() {
-    story().read(A, 1, Value::GARBAGE.0).breaks(&[OnlyWrittenData]);
+    story().read(A, 1, Tag::GARBAGE.0).breaks(&[OnlyWrittenData]);
     story().read(A, 1, 0).breaks(&[OnlyWrittenData]);
     story().write(A, 2, 1).read(A, 1, 1).breaks(&[OnlyWrittenData]);
     story().read(A, 1, 1).write(A, 1, 1).breaks(&[OnlyWrittenData]);
@@ -182,8 +183,7 @@ fn garbage_and_data_from_elsewhere_or_the_future_are_caught() {
 
 #[test]
 fn a_write_in_flight_may_land_or_not_but_never_over_a_later_one() {
-    let mut lost =
-        story().request(A, 1, Action::Write(Value(1)), Outcome::Lost).then(What::Kill(A));
+    let mut lost = story().request(A, 1, Action::Write(Tag(1)), Outcome::Lost).then(What::Kill(A));
     lost.round.requests[0].end = lost.now + 1;
     lost.clone().level(&[(1, 1)]).breaks(&[]);
     lost.clone().level(&[]).breaks(&[]);
@@ -224,8 +224,8 @@ fn a_node_that_wakes_catches_up_too() {
 #[test]
 fn a_torn_block_is_caught() {
     let unanswered =
-        story().then(What::Kill(A)).request(A, 1, Action::Write(Value(1)), Outcome::Lost);
-    let torn = Action::Read([[Value(1); 4], [Value(OLD); 4]].concat());
+        story().then(What::Kill(A)).request(A, 1, Action::Write(Tag(1)), Outcome::Lost);
+    let torn = Action::Read([[Tag(1); 4], [Tag(OLD); 4]].concat());
     unanswered.clone().read(B, 1, 1).keeps(AtomicBlocks);
     unanswered.request(B, 1, torn, Outcome::Acknowledged).breaks(&[AtomicBlocks]);
 }
@@ -346,7 +346,7 @@ fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
 
 #[test]
 fn a_trim_counts_as_a_write_unless_it_may_have_found_a_hole() {
-    const HOLE: (u32, u32) = (1, Value::ZERO.0);
+    const HOLE: (u32, u32) = (1, Tag::ZEROS.0);
     let [over_data, over_a_hole] = [story(), story().trim(A, 1).says(A, State::Connected)]
         .map(|story| story.then(What::Cut).write(B, 1, 1).trim(A, 1));
     over_data.clone().level(&[HOLE]).breaks(&[BothWroteDiverges]);
@@ -393,7 +393,7 @@ fn fails(story: Story, node: Node, action: Action) -> Story {
 }
 
 const READ: Action = Action::Read(Vec::new());
-const WRITE: Action = Action::Write(Value(1));
+const WRITE: Action = Action::Write(Tag(1));
 
 #[test]
 fn a_cut_resync_excuses_no_error() {

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use twinvol_load::{SECTORS_PER_BLOCK, Tag};
+
 use super::timeline::Timeline;
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::record::{Action, NEVER, NODES, Node, Outcome, Round, Time, What};
 
 /// The opening image counts as written at this time, and outdated images as finished before it.
@@ -38,7 +39,7 @@ impl Write {
 pub(super) struct Writes<'a> {
     round: &'a Round,
     pub(super) all: Vec<Write>,
-    by_tag: HashMap<Value, usize>,
+    by_tag: HashMap<Tag, usize>,
     zeroings_by_sector: HashMap<u32, Vec<usize>>,
     by_block: HashMap<u32, Vec<usize>>,
 }
@@ -50,7 +51,7 @@ impl<'a> Writes<'a> {
         let mut by_block: HashMap<u32, Vec<usize>> = HashMap::new();
         for request in &round.requests {
             let Action::Write(value) = request.action else { continue };
-            if value == Value::ZERO {
+            if value == Tag::ZEROS {
                 for sector in request.span() {
                     zeroings_by_sector.entry(sector).or_default().push(all.len());
                 }
@@ -67,7 +68,7 @@ impl<'a> Writes<'a> {
                 start,
                 acknowledged,
                 abandoned: request.outcome == Outcome::Abandoned,
-                zeros: value == Value::ZERO,
+                zeros: value == Tag::ZEROS,
                 is_trim: request.is_trim,
                 end: acknowledged.unwrap_or_else(|| timeline.expiry(request)),
                 shared,
@@ -105,7 +106,7 @@ impl<'a> Writes<'a> {
         let mut sectors = block * SECTORS_PER_BLOCK..(block + 1) * SECTORS_PER_BLOCK;
         let filled = |it: &&Write| !it.zeros && it.shared < write.start;
         let opened_with_data =
-            sectors.any(|at| self.round.opening.image[at as usize] != Value::ZERO);
+            sectors.any(|at| self.round.opening.image[at as usize] != Tag::ZEROS);
         let last_filled = self.to_block(block).filter(filled).map(|it| it.start).max();
         last_filled.or(opened_with_data.then_some(0)).is_some_and(|since| {
             let mut others = self.to_block(block).filter(|it| !std::ptr::eq(*it, write));
@@ -113,27 +114,27 @@ impl<'a> Writes<'a> {
         })
     }
 
-    pub(super) fn with_tag(&self, value: Value) -> Option<&Write> {
+    pub(super) fn with_tag(&self, value: Tag) -> Option<&Write> {
         self.by_tag.get(&value).map(|&index| &self.all[index])
     }
 
     /// The writes that may be why `sector` holds `value`.
-    pub(super) fn of(&self, sector: u32, value: Value) -> impl Iterator<Item = &Write> {
-        let zeroings = (value == Value::ZERO).then(|| self.zeroings_by_sector.get(&sector));
+    pub(super) fn of(&self, sector: u32, value: Tag) -> impl Iterator<Item = &Write> {
+        let zeroings = (value == Tag::ZEROS).then(|| self.zeroings_by_sector.get(&sector));
         let zeroings = zeroings.flatten().into_iter().flatten().map(|&index| &self.all[index]);
         zeroings.chain(self.with_tag(value))
     }
 
     /// The latest time at which `sector` can have been given `value` by a write sent before
     /// `seen_by`; `None` if nothing explains the value.
-    pub(super) fn written_by(&self, sector: u32, value: Value, seen_by: Time) -> Option<Time> {
+    pub(super) fn written_by(&self, sector: u32, value: Tag, seen_by: Time) -> Option<Time> {
         if let Some(write) = self.with_tag(value) {
             return (write.span.contains(&sector) && write.start <= seen_by).then_some(write.end);
         }
         let zeroings = self.of(sector, value).filter(|write| write.start <= seen_by);
         let zeroed = zeroings.map(|write| write.end).max();
         let opening = &self.round.opening;
-        let holds = |image: &Vec<Value>| image[sector as usize] == value;
+        let holds = |image: &Vec<Tag>| image[sector as usize] == value;
         let opened = holds(&opening.image);
         zeroed
             .or(opened.then_some(OPENING))
@@ -153,11 +154,11 @@ impl<'a> Writes<'a> {
         first.into_values().filter(|times| NODES.iter().all(|&node| times[node] != NEVER)).min()
     }
 
-    pub(super) fn describe(&self, value: Value) -> String {
+    pub(super) fn describe(&self, value: Tag) -> String {
         match (value, self.with_tag(value)) {
-            (Value::ZERO, _) => "zeros".into(),
-            (Value::GARBAGE, _) => "garbage".into(),
-            (Value::UNKNOWN, _) => "an error".into(),
+            (Tag::ZEROS, _) => "zeros".into(),
+            (Tag::GARBAGE, _) => "garbage".into(),
+            (Tag::UNKNOWN, _) => "an error".into(),
             (_, None) => format!("write #{} of an earlier round", value.0),
             (_, Some(Write { node, start, acknowledged, .. })) => format!(
                 "write #{} (node {node}, sent {start}, acknowledged {acknowledged:?})",

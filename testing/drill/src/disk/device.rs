@@ -10,9 +10,9 @@ use fuser::{
     LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request,
     WriteFlags,
 };
+use twinvol_load::SECTOR_BYTES;
 
 use super::medium::Medium;
-use crate::content::SECTOR_BYTES;
 
 /// Longer than any hang that is meant.
 const LONGEST_HANG: Duration = Duration::from_secs(180);

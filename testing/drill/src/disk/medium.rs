@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use crate::content::SECTOR_BYTES;
+use twinvol_load::SECTOR_BYTES;
 
 const PAGE_BYTES: usize = 4096;
 type Page = Arc<[u8; PAGE_BYTES]>;

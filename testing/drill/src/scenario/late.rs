@@ -1,9 +1,9 @@
 //! Writes are held up on one node, and a client of the other writes the same blocks.
 
 use anyhow::Result;
+use twinvol_load::SECTORS_PER_BLOCK;
 
 use super::Cast;
-use crate::content::SECTORS_PER_BLOCK;
 use crate::disk::Health;
 use crate::record::{NODES, peer};
 use crate::recorder::{Kind, Order, Session};

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use twinvol_load::{SECTOR_BYTES, SECTORS_PER_BLOCK, Tag};
 use twinvol_rig::Side;
 
 use super::operator::require;
 use super::{Condition, Stage, Stuck};
-use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::disk::{Disk, Health};
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What};
@@ -140,9 +140,11 @@ impl Stage<'_> {
         let image = self.recorder.round().opening.image.clone();
         let blocks: Vec<Vec<u8>> = (0..40)
             .map(|_| self.rng.borrow_mut().u32(..self.depot.area.sectors()) & !7)
-            .filter(|&first| image[first as usize] != Value::ZERO)
+            .filter(|&first| image[first as usize] != Tag::ZEROS)
             .map(|first| {
-                let make = |sector| self.depot.area.content.make(image[sector as usize], sector, 1);
+                let area = &self.depot.area;
+                let make =
+                    |at| area.content.make(image[at as usize], area.offset(at), SECTOR_BYTES);
                 (first..first + SECTORS_PER_BLOCK).flat_map(make).collect()
             })
             .collect();

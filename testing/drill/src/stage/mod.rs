@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
+use twinvol_load::SECTORS_PER_BLOCK;
 use twinvol_rig::PATIENCE;
 use twinvol_rig::nbd::{self, Client};
 
 pub(crate) use self::alarms::Alarms;
 pub(crate) use self::auditor::ExpectedLogs;
 pub(crate) use self::operator::KnownCopies;
-use crate::content::SECTORS_PER_BLOCK;
 use crate::depot::Depot;
 use crate::load::Load;
 use crate::promise::{Promise, Tally};

@@ -1,18 +1,18 @@
 //! One room's client. It is open loop, as the benchmark's is: latency counts from when a write
 //! was due. Unlike that one, it outlives its server, and checks reads as it goes.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use twinvol_drill::content::{Content, Value};
-use twinvol_rig::nbd::{self, Client, Receiver, Request, Sender, Uri};
-use twinvol_rig::{PATIENCE, Side, join};
+use twinvol_load::{
+    Arrivals, Content, Exchange, Flight, Job, Kind, Outcome, Source, Tag, keep_pace,
+};
+use twinvol_rig::nbd::{self, Client, Uri};
+use twinvol_rig::{PATIENCE, Side};
 
-use super::expected::{self, BLOCK_BYTES, Expected};
+use super::expected::{Expected, block_at};
 use crate::clock::{Clock, floor};
 use crate::outcome::{Breach, Breaches};
 use crate::plan::{Role, Timeline};
@@ -20,10 +20,6 @@ use crate::plan::{Role, Timeline};
 /// Of all requests. They come on top of the writes.
 const READ_SHARE: f64 = 0.05;
 const RETRY: Duration = Duration::from_millis(10);
-/// The cookies of flushes; all others are places. One follows the last request. The other is sent
-/// while every place is in flight, to find out whether the server is still there.
-const LAST: u64 = u64::MAX;
-const PROBE: u64 = LAST - 1;
 
 #[derive(Clone, Copy)]
 pub(super) struct Write {
@@ -40,9 +36,6 @@ pub(super) struct Record {
     /// When and why a connection broke.
     pub breaks: Vec<(f64, String)>,
     pub outage_seconds: f64,
-    /// By place: when it was due, and the tag if it is a write. NBD does not order overlapping
-    /// requests, so a place has only one in flight.
-    in_flight: HashMap<usize, (f64, Option<Value>)>,
 }
 
 pub(super) struct Load<'a> {
@@ -53,17 +46,6 @@ pub(super) struct Load<'a> {
     pub content: Content,
     pub uri: Uri,
     pub has_diverged: &'a AtomicBool,
-}
-
-/// Chooses the requests.
-struct Source {
-    rng: Rng,
-    tags: u32,
-    next_sale: usize,
-}
-
-fn lock(record: &Mutex<Record>) -> MutexGuard<'_, Record> {
-    record.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Load<'_> {
@@ -78,7 +60,7 @@ impl Load<'_> {
 
     pub(super) fn run(&self) -> Record {
         let span = &self.timeline.load;
-        let record = Mutex::new(Record {
+        let mut record = Record {
             expected: Expected::new(self.role, self.side),
             // Growing it would pause the load.
             writes: Vec::with_capacity(floor(self.writes_per_second() * span.end)),
@@ -86,161 +68,120 @@ impl Load<'_> {
             breaches: Breaches::default(),
             breaks: Vec::new(),
             outage_seconds: 0.0,
-            in_flight: HashMap::new(),
-        });
-        let mut source = Source {
+        };
+        let mut till = Till {
+            load: self,
             rng: Rng::with_seed(self.content.salt + self.side.index() as u64),
             tags: 0,
             next_sale: self.side.index() % self.writers(),
         };
+        let per_second = self.writes_per_second() / (1.0 - READ_SHARE);
         self.clock.sleep_until(span.start);
-        while self.writes_per_second() > 0.0 && self.clock.now() < span.end {
-            let Ok(client) = self.connect(&record) else {
+        while per_second > 0.0 && self.clock.now() < span.end {
+            let Ok(mut client) = self.connect(&mut record) else {
                 thread::sleep(RETRY);
                 continue;
             };
-            let (mut sender, mut receiver) = client.split();
-            let ended = thread::scope(|scope| {
-                let receiving = scope.spawn(|| {
-                    self.receive(&mut receiver, &record)
-                        .inspect_err(|_| receiver.stream().shut_down())
-                });
-                let sent = self.send(&mut sender, &mut source, &record);
-                let sent = sent.inspect_err(|_| sender.stream().shut_down());
-                join(receiving).and(sent)
+            let pace = (Arrivals::from_now(till.rng.fork()), |_| per_second);
+            let flight = Flight::new(self.content);
+            let ended = keep_pace(pace, &mut client, &flight, &mut till, |exchange| {
+                self.take(&mut record, &exchange);
+                nbd::Result::Ok(())
             });
-            let Record { expected, in_flight, breaks, .. } = &mut *lock(&record);
-            for (place, (_, tag)) in in_flight.drain() {
-                tag.into_iter().for_each(|tag| expected.leave_open(place, tag));
+            flight.give_up(Outcome::Lost).iter().for_each(|lost| self.take(&mut record, lost));
+            match ended {
+                Ok(()) => self.clock.sleep_until(span.end),
+                Err(error) => record.breaks.push((self.clock.now(), error.to_string())),
             }
-            let Err(error) = ended else { break };
-            breaks.push((self.clock.now(), error.to_string()));
         }
-        record.into_inner().unwrap_or_else(PoisonError::into_inner)
+        record
     }
 
     /// After a kill, the time until the node answers again is an outage, not a write's latency.
-    fn connect(&self, record: &Mutex<Record>) -> nbd::Result<Client> {
+    fn connect(&self, record: &mut Record) -> nbd::Result<Client> {
         let mut client = Client::connect(&self.uri, PATIENCE)?;
-        let mut record = lock(record);
         if let Some(&(broke, _)) = record.breaks.last() {
-            let result = match client.read(expected::offset(0), BLOCK_BYTES) {
-                Err(nbd::Error::Failed(errno)) => Err(errno),
-                other => Ok(other?),
-            };
-            self.take(&mut record, 0, (broke, None), result);
+            let ((sender, receiver), flight) = (client.halves(), Flight::new(self.content));
+            flight.queue(sender, job_at(0, Kind::Read), broke)?;
+            sender.push()?;
+            self.take(record, &flight.receive(receiver)?);
             record.outage_seconds = record.outage_seconds.max(self.clock.now() - broke);
         }
         Ok(client)
     }
 
-    fn send(
-        &self,
-        to: &mut Sender,
-        source: &mut Source,
-        record: &Mutex<Record>,
-    ) -> nbd::Result<()> {
-        let per_second = self.writes_per_second() / (1.0 - READ_SHARE);
-        let mut due = self.clock.now();
-        loop {
-            due -= (1.0 - source.rng.f64()).ln() / per_second;
-            if due > self.clock.now() {
-                to.push()?;
-                self.clock.sleep_until(due.min(self.timeline.load.end));
+    fn take(&self, record: &mut Record, exchange: &Exchange<f64>) {
+        let (due, is_write) = (exchange.note, exchange.job.kind != Kind::Read);
+        record.expected.ledger.note(exchange);
+        match exchange.outcome {
+            Outcome::Acknowledged if is_write => {
+                record.writes.push(Write { due, answered: self.clock.of_load(exchange.ended) });
             }
-            if self.clock.now() >= self.timeline.load.end {
-                return to.send(LAST, Request::Flush);
-            }
-            let is_write = source.rng.f64() >= READ_SHARE;
-            source.tags += 1;
-            let tag = is_write.then_some(Value(source.tags * 2 + u32::from(self.side == Side::B)));
-            let place = loop {
-                if let Some(place) = self.draw(source, due, tag, &mut lock(record)) {
-                    break place;
+            Outcome::Acknowledged => {
+                record.reads += 1;
+                for (block, found) in exchange.found() {
+                    if let Err(wrong) = record.expected.check(block, found) {
+                        record.breaches.add(Breach::WrongRead, format!("at {due:.2} s, {wrong}"));
+                    }
                 }
-                to.send(PROBE, Request::Flush)?;
-                thread::sleep(RETRY);
-            };
-            let (cookie, offset) = (place as u64, expected::offset(place));
-            match tag.map(|tag| expected::make(self.content, place, tag)) {
-                Some(data) => {
-                    to.queue(cookie, Request::Write { offset, data: &data, fua: false })?
-                }
-                None => to.queue(cookie, Request::Read { offset, length: BLOCK_BYTES })?,
             }
+            Outcome::Refused(errno) => {
+                let kind = if is_write { "write" } else { "read" };
+                let what = format!("a {kind} due at {due:.2} s: {}", nbd::Error::Failed(errno));
+                record.breaches.add(Breach::FailedRequest, what);
+            }
+            // The break itself is judged.
+            Outcome::Lost | Outcome::Abandoned | Outcome::TimedOut => {}
         }
+    }
+}
+
+fn job_at(place: usize, kind: Kind) -> Job {
+    Job::of_blocks(kind, block_at(place), 1)
+}
+
+/// Chooses the requests.
+struct Till<'a> {
+    load: &'a Load<'a>,
+    rng: Rng,
+    tags: u32,
+    next_sale: usize,
+}
+
+impl Source for Till<'_> {
+    /// When it was due, by the storm's clock.
+    type Note = f64;
+
+    fn has_more(&mut self, due: Duration) -> bool {
+        let Load { clock, timeline, .. } = self.load;
+        clock.of_load(due).max(clock.now()) < timeline.load.end
     }
 
     /// The first quarter of the places are sales: each is written once, evenly through the run, so
     /// no later write can hide its loss. The rest are overwritten, a few of them very often.
-    fn draw(
-        &self,
-        source: &mut Source,
-        due: f64,
-        tag: Option<Value>,
-        record: &mut Record,
-    ) -> Option<usize> {
-        let (blocks, sales, span) = (self.role.blocks, self.role.blocks / 4, &self.timeline.load);
+    fn draw(&mut self, due: Duration, flight: &Flight<f64>) -> Option<(Job, f64)> {
+        let &Load { role, side, timeline, clock, has_diverged, .. } = self.load;
+        let (due, is_write) = (clock.of_load(due), self.rng.f64() >= READ_SHARE);
+        self.tags += 1;
+        let tag = Tag(self.tags * 2 + u32::from(side == Side::B));
+        let kind = if is_write { Kind::Write(tag) } else { Kind::Read };
+
+        let (blocks, sales, span) = (role.blocks, role.blocks / 4, &timeline.load);
         let sales_due = floor(sales as f64 * (due - span.start) / (span.end - span.start));
-        let is_free = |place: &usize| !record.in_flight.contains_key(place);
-        let next_sale = source.next_sale;
-        let place = if tag.is_some() && next_sale < sales_due.min(sales) && is_free(&next_sale) {
-            source.next_sale += self.writers();
+        let is_free = |place: &usize| flight.is_free(job_at(*place, kind).offset);
+        let next_sale = self.next_sale;
+        let place = if is_write && next_sale < sales_due.min(sales) && is_free(&next_sale) {
+            self.next_sale += self.load.writers();
             next_sale
         } else {
-            let keeps_apart = self.role.both_write() && !self.has_diverged.load(Ordering::Relaxed);
-            let any = || match tag {
-                Some(_) => sales + floor((blocks - sales) as f64 * source.rng.f64().powi(3)),
-                None => source.rng.usize(..blocks),
+            let keeps_apart = role.both_write() && !has_diverged.load(Ordering::Relaxed);
+            let any = || match is_write {
+                true => sales + floor((blocks - sales) as f64 * self.rng.f64().powi(3)),
+                false => self.rng.usize(..blocks),
             };
-            let own = |place| if keeps_apart { place & !1 | self.side.index() } else { place };
+            let own = |place| if keeps_apart { place & !1 | side.index() } else { place };
             std::iter::repeat_with(any).map(own).take(64).find(is_free)?
         };
-        record.in_flight.insert(place, (due, tag));
-        Some(place)
-    }
-
-    fn receive(&self, from: &mut Receiver, record: &Mutex<Record>) -> nbd::Result<()> {
-        let mut all_sent = false;
-        while !all_sent || !lock(record).in_flight.is_empty() {
-            let nbd::Reply { cookie, result } = from.receive()?;
-            all_sent |= cookie == LAST;
-            if cookie < PROBE {
-                let (mut record, place) =
-                    (lock(record), usize::try_from(cookie).unwrap_or(usize::MAX));
-                let request = record.in_flight.remove(&place);
-                let request = request.ok_or(nbd::Error::Protocol("a reply to nothing"))?;
-                self.take(&mut record, place, request, result);
-            }
-        }
-        Ok(())
-    }
-
-    fn take(
-        &self,
-        record: &mut Record,
-        place: usize,
-        (due, tag): (f64, Option<Value>),
-        result: Result<Vec<u8>, u32>,
-    ) {
-        match (result, tag) {
-            (Ok(_), Some(tag)) => {
-                record.expected.acknowledge(place, tag);
-                record.writes.push(Write { due, answered: self.clock.now() });
-            }
-            (Ok(data), None) => {
-                record.reads += 1;
-                let found = expected::identify(self.content, place, &data);
-                if let Err(wrong) = record.expected.check(place, found) {
-                    record.breaches.add(Breach::WrongRead, format!("at {due:.2} s, {wrong}"));
-                }
-            }
-            (Err(errno), _) => {
-                tag.into_iter().for_each(|tag| record.expected.leave_open(place, tag));
-                let kind = if tag.is_some() { "write" } else { "read" };
-                let what = format!("a {kind} due at {due:.2} s: {}", nbd::Error::Failed(errno));
-                record.breaches.add(Breach::FailedRequest, what);
-            }
-        }
+        Some((job_at(place, kind), due))
     }
 }

@@ -14,8 +14,8 @@ use std::sync::atomic::AtomicBool;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use twinvol_drill::content::Content;
 use twinvol_drill::disk::Disk;
+use twinvol_load::Content;
 use twinvol_rig::nbd::Address;
 use twinvol_rig::{Namespace, Node, Settings, Side, join};
 

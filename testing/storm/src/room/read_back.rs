@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
-use twinvol_drill::content::Value;
-use twinvol_rig::nbd::{self, Client, Request, Uri};
+use twinvol_load::{Exchange, Mismatch, Tag};
+use twinvol_rig::nbd::{self, Client, Uri};
 use twinvol_rig::{PATIENCE, Process};
 
 use super::Room;
-use super::expected::{self, BLOCK_BYTES, Expected};
+use super::expected::{Expected, block_at};
 use crate::outcome::{Breach, Outcome};
 
 /// For a pair to become level, with no load, before it counts as stuck.
@@ -20,7 +20,7 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(180);
 const DEPTH: usize = 32;
 
 /// What each place holds.
-type Image = Vec<Value>;
+type Image = Vec<Tag>;
 
 impl Room {
     /// Both rooms take the same path through this, since they swap what they decide by.
@@ -30,7 +30,7 @@ impl Room {
         let their_state = self.side_channel.swap(&state)?;
         let volume = self.read_back(&self.node.uri(), outcome)?;
         let their_volume = self.side_channel.swap(&volume)?;
-        check(outcome, "the volume", &volume, |place, found| ours.check(place, found));
+        check(outcome, "the volume", &volume, |place, found| ours.check(block_at(place), found));
 
         let must_be_held = self.role.is_cut && self.role.both_write();
         match (state.as_str(), their_state.as_str()) {
@@ -38,7 +38,9 @@ impl Room {
                 if must_be_held {
                     outcome.breaches.add(Breach::NotHeld, "both wrote alone, yet it is connected");
                 }
-                check(outcome, "the volume", &volume, |place, found| theirs.check(place, found));
+                check(outcome, "the volume", &volume, |place, found| {
+                    theirs.check(block_at(place), found)
+                });
                 compare(outcome, "the two nodes", &volume, &their_volume);
                 Ok(())
             }
@@ -131,23 +133,19 @@ impl Room {
     /// A block that cannot be read is garbage.
     fn read_back(&self, uri: &Uri, outcome: &mut Outcome) -> Result<Image> {
         let read = || -> nbd::Result<Image> {
-            let (mut sender, mut receiver) = Client::connect(uri, PATIENCE)?.split();
-            let mut image = vec![Value::GARBAGE; self.role.blocks];
-            for places in Vec::from_iter(0..image.len()).chunks(DEPTH) {
-                for &place in places {
-                    let (offset, length) = (expected::offset(place), BLOCK_BYTES);
-                    sender.queue(place as u64, Request::Read { offset, length })?;
-                }
-                sender.push()?;
-                for _ in places {
-                    let nbd::Reply { cookie, result } = receiver.receive()?;
-                    let place = places.iter().find(|&&place| place as u64 == cookie);
-                    let &place = place.ok_or(nbd::Error::Protocol("a reply to nothing"))?;
-                    if let Ok(data) = result {
-                        image[place] = expected::identify(self.content, place, &data);
-                    }
-                }
-            }
+            let mut client = Client::connect(uri, PATIENCE)?;
+            let mut image = vec![Tag::GARBAGE; self.role.blocks];
+            let blocks = (0..image.len()).map(|place| (block_at(place), place));
+            twinvol_load::read_back(
+                DEPTH,
+                &mut client,
+                self.content,
+                blocks,
+                |read: Exchange<usize>| {
+                    read.found().for_each(|(_, found)| image[read.note] = found);
+                    nbd::Result::Ok(())
+                },
+            )?;
             Ok(image)
         };
         let image = read().context("cannot read back").inspect_err(|error| {
@@ -162,7 +160,7 @@ fn check(
     outcome: &mut Outcome,
     what: &str,
     image: &Image,
-    judge: impl Fn(usize, Value) -> Result<(), String>,
+    judge: impl Fn(usize, Tag) -> Result<(), Mismatch>,
 ) {
     for wrong in image.iter().enumerate().filter_map(|(place, &found)| judge(place, found).err()) {
         outcome.breaches.add(Breach::LostWrite, format!("in {what}, {wrong}"));
@@ -170,8 +168,7 @@ fn check(
 }
 
 fn compare(outcome: &mut Outcome, what: &str, image: &Image, wanted: &Image) {
-    check(outcome, what, image, |place, found| match wanted[place] {
-        wanted if wanted == found => Ok(()),
-        wanted => Err(expected::mismatch(place, found, wanted)),
+    check(outcome, what, image, |place, found| {
+        Mismatch::compare(block_at(place), found, wanted[place])
     });
 }

@@ -161,7 +161,7 @@ fn crowded(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
     sheet.put(CROWDED, P99, small.overall().p99);
     sheet.put(CROWDED, Higher("their MiB/s"), crowd.per_second() * LARGEST_MIB as f64);
     for (own, other) in [(&small, &crowd), (&crowd, &small)] {
-        check(CROWDED, &reader, own.contents().filter(|it| !other.blocks.contains_key(&it.0)))?;
+        check(CROWDED, &reader, own.contents().filter(|it| !other.has_written(it.0)))?;
     }
     Ok(())
 }

@@ -86,7 +86,7 @@ pub(super) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
                 EVEN | EVEN_SERVICE => latency(&record, &files[0], Some(args.rate))?,
                 _ => latency(&record, &files[0], None)?,
             };
-            check(row, &Endpoint::volume_of(reader), record.contents().take(CHECKED_BLOCKS))?;
+            check(row, &Endpoint::volume_of(reader), record.sample(CHECKED_BLOCKS))?;
             Ok((figures, costs))
         };
         let (figures, costs): (Vec<_>, Vec<_>) =
