@@ -19,6 +19,7 @@ mod setup;
 mod targets;
 mod yardsticks;
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -64,6 +65,9 @@ struct Cli {
     /// Where plots, the last pair's logs, report.md and report.json go
     #[arg(long, global = true, default_value = "out/bench")]
     out: PathBuf,
+    /// Why other binaries than the first did not finish a part.
+    #[arg(skip)]
+    unfinished: RefCell<Vec<String>>,
 }
 
 #[derive(Subcommand)]
@@ -142,10 +146,15 @@ impl Cli {
         self.binary.iter().enumerate().map(subject).collect()
     }
 
+    /// Only the first binary's failure ends the run, since an older one may lack what a case needs.
     fn each(&self, what: &str, mut part: impl FnMut(&Subject) -> Result<()>) -> Result<()> {
-        self.subjects()?.iter().try_for_each(|subject| {
+        self.subjects()?.iter().enumerate().try_for_each(|(index, subject)| {
             eprintln!("{:4} s: {what}, {}", load::now().as_secs(), subject.name);
-            part(subject).with_context(|| format!("{what}, {}", subject.name))
+            match part(subject).with_context(|| format!("{what}, {}", subject.name)) {
+                Err(error) if index > 0 => self.unfinished.borrow_mut().push(format!("{error:#}")),
+                outcome => outcome?,
+            }
+            Ok(())
         })
     }
 
@@ -186,6 +195,7 @@ impl Cli {
                 let rest = [
                     Part::Cycle(defaults()?),
                     Part::Cycle(cycle::Args { through, traffic, idle_blocks: 0, ..defaults()? }),
+                    Part::WritePath(defaults()?),
                     Part::Aged(defaults()?),
                     Part::LivedIn(defaults()?),
                     Part::Large(defaults::<large::Args>()?.diverged_with_a_copy()),
@@ -197,7 +207,8 @@ impl Cli {
                     Part::Stall(defaults::<stall::Args>()?.brief()),
                     Part::Soak(stall::soak::Args { seconds: minutes / 3, ..defaults()? }),
                 ];
-                let forges = |it: &Part| matches!(it, Part::Large(_) | Part::Switch(_));
+                let forges =
+                    |it: &Part| matches!(it, Part::Large(_) | Part::Meeting(_) | Part::Switch(_));
                 let mut rest = rest.iter().filter(|it| !(self.volume.fresh && forges(it)));
                 rest.try_for_each(|part| self.run(part, report))
             }
@@ -232,6 +243,7 @@ impl Cli {
         if let (Part::Stall(_) | Part::Soak(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_stalls(&report, &self.subjects()?[0].name);
         }
+        text.extend(self.unfinished.take().iter().map(|why| format!("\nNOT FINISHED: {why}\n")));
         print!("{text}");
         std::fs::write(self.out.join("report.md"), text)?;
         std::fs::write(self.out.join("report.json"), serde_json::to_string(&report)?)?;

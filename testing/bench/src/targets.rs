@@ -158,6 +158,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         at_full_size(fixed(full::RSS, AtMost(512.0))),
         at_full_size(fixed(full::RESTART, AtMost(5.0))),
     ]);
+    targets.extend(writes(report, subject));
     targets.extend(resyncs(report, subject));
     targets.extend(full_volumes(report, subject));
     targets.extend(switches(report, subject));
@@ -206,6 +207,12 @@ pub(crate) fn table_for_switch(report: &Report, subject: &str) -> String {
 
 /// Only those of the cases that were run.
 pub(crate) fn table_for_write_path(report: &Report, subject: &str) -> String {
+    let mut targets = writes(report, subject);
+    targets.retain(|target| target.found.is_some());
+    render(subject, &targets)
+}
+
+fn writes(report: &Report, subject: &str) -> Vec<Target> {
     // What SPDK 26.09's mirror and Vitastor 3.2.3 did, over what fio did with a job for each copy.
     const SPDK: f64 = 21_212.0 / 16_310.0;
     const VITASTOR: f64 = 10_248.0 / 16_310.0;
@@ -235,7 +242,7 @@ pub(crate) fn table_for_write_path(report: &Report, subject: &str) -> String {
     let keys = [(cost::IDLE_CPU, 0.1), (cost::IDLE_THREADS, 6.0)].map(|(measure, most)| {
         Target::new(measure.name(), report.find(subject, None, measure), Some(AtMost(most)))
     });
-    render(subject, &Vec::from_iter(cells.chain(keys).filter(|it| it.found.is_some())))
+    cells.chain(keys).collect()
 }
 
 /// Of the cases that were run.
