@@ -37,11 +37,12 @@ fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Re
     if addresses.is_empty() {
         addresses = peer[0].resolve()?;
     }
+    // A process's first random bytes take long, and the peer gives a connection only seconds.
+    let credentials = Credentials::speaking(KEY_CHECK, key, &settings.trusted_keys)?;
+    let mut connection = credentials.dial()?;
     let deadline = Instant::now() + PATIENCE;
     let socket = connect_by(&addresses, deadline)
         .map_err(|error| anyhow!("the other node cannot be reached at {peer} ({error})"))?;
-    let credentials = Credentials::speaking(KEY_CHECK, key, &settings.trusted_keys)?;
-    let mut connection = credentials.dial()?;
     let rustls::Connection::Client(tls) = &mut connection else {
         unreachable!("dialling makes a client")
     };
