@@ -75,6 +75,11 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
 }
 
+/// A process's first random bytes take some 70 ms of a core, which would otherwise delay its first handshake.
+pub fn gather_entropy() {
+    let _the_handshake_would_fail_too = provider().secure_random.fill(&mut [0]);
+}
+
 impl Credentials {
     pub fn new(key: &SecretKey, trusted: &[PublicKey]) -> Result<Credentials, Error> {
         Credentials::with_door(key, trusted, None)

@@ -144,6 +144,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let config =
         Config { memo_born, memo_may_be_own, boot, ..settings.node_config(units::unix_time()) };
     let _its_outcome_says_why = go_on.send((config, memo_bytes));
+    twinvol_admin::tls::gather_entropy();
     let Recovered { node, reserve, config, engine, gauge, memo_shares_disk } =
         recovery.wait()??;
     let (stranded, size_bytes) = (node.stranded(), node.size_bytes());
