@@ -91,6 +91,7 @@ To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md
 - [admin-api](admin-api.md): the admin API is the control protocol over TLS, with pinned keys.
 - [pages](pages.md): the server draws the web pages.
 - [joining-and-keys](joining-and-keys.md): a token may only introduce a key, and an old key signs its successor.
+- [live-settings](live-settings.md): `set` changes every setting in the running daemon, or refuses and changes none.
 - [key-check](key-check.md): a new key is tried on the peer before it is used.
 - [key-proof](key-proof.md): the new key is then proved on the live link, which therefore stays up.
 - [packaging](packaging.md): `init` and `serve`, run as root, become the directory's owner. Its mount by `/etc/fstab` is superseded by service.

@@ -29,6 +29,25 @@ Single runs on an overloaded machine, with a real disk. The store was forged wit
 
 Its map took 12 GiB, since cells are left an eighth empty, and each checkpoint 1.1.
 
+## The pause of an upgrade
+
+The standby converts while the seller sells, but the two releases do not mirror. So the standby is behind when it is done, and only a converted seller can bring it level.
+
+| Order | The depot stands still for |
+|---|---|
+| The standby, and then the seller | The seller's conversion |
+| Stop the sales, convert the level standby, and sell there | The standby's conversion |
+| Convert the standby, stop the sales, copy the seller's changed ranges by NBD, and sell on the standby | Seconds. Not built: each depot would diverge, and a copy that broke off would leave a torn file system that nothing reports |
+
+No order helps, so the conversion itself was shortened. Up to 16 threads pack parts of 4 GiB while one writes the last round's pages.
+
+| A full 1 TiB, forged as above, on tmpfs | Three runs, in turns | Of a core | Peak memory |
+|---|---|---|---|
+| One thread | 28.5, 25.3 and 31.9 s | 12 to 18 s | 2.23 GiB |
+| **16** | 10.7, 18.1 and 14.7 s | 12 to 16 s | 2.37 to 2.43 GiB |
+
+The machine's load was 80 to 130 on 32 cores. Parts were first cut by block numbers, which for the tests' large and nearly empty volumes meant a great many threads. They are now cut by the old map's leaves.
+
 ## Reading a stopped one
 
 The commands convert it in memory, so that they have one way to read. The old map is freed as the new one grows.

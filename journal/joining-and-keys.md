@@ -14,4 +14,4 @@ A pair took 33 commands, and a rotation broke the fleet's inventory. The options
 | The fleet rewrites the file | Each operator has a copy |
 | **The old key signs the new** | Chosen. It costs two more handshakes until the line is replaced. Until then, a stolen old key still passes for the node |
 
-`set` leaves addresses, `access`, `auto_merge` and the memo's settings to the next start, since sockets, the hold and the memo's threads are built from them.
+`set` at first left addresses, `access`, `auto_merge` and the memo's settings to the next start. [It no longer does](live-settings.md).

@@ -68,3 +68,16 @@ A field of protocol 17 has no default, unless it is an `Option`. Every later one
 `Query::ResolveWhileAwaited` looked like a name that only old programs need. But installing over 0.1.0 restarts nothing, and that daemon
 would carry out a `ResolveExactly` after its caller had interrupted it. It can go once 0.1.0 is no longer upgraded from.
 `Trail::told` was never on the link. It is in a stored note, for stores of format 5.
+
+## A change of format
+
+The greeting names the newest store and memo that its program reads, and `Out::formats` gives the newest that both do. This release writes one format of each, so it has nothing to hold back.
+
+| Option | |
+|---|---|
+| Send nothing, and let a later release take silence for these formats | It works, but only until that release forgets |
+| A switch in the memo's writer now | No release could use it yet, and a store changes only at a start, so it would serve half of the cases |
+| **Announce them, and leave the switch to the release that needs one** | Chosen. The later build of `make test-rolling` has one for its memo |
+
+There, the node that was upgraded first goes back after a stop and after a kill, each time with a sale that only it has. Once both have met as the later build, this one refuses to start, and changes nothing.
+No later build with another *store* was made.
