@@ -14,6 +14,8 @@ HAS_HARDWARE = {"vmx", "svm"} & set(Path("/proc/cpuinfo").read_text().split())
 ACCELERATOR = "kvm" if HAS_HARDWARE and os.access("/dev/kvm", os.W_OK) else "tcg"
 # Otherwise an emulated guest asks a device for the time, and a node that reads the clock spends most of its own on that.
 CLOCK = "tsc=reliable"
+# An emulator does not speculate, and is slow at the kernel's defences against that.
+MITIGATIONS = "mitigations=off" if ACCELERATOR == "tcg" else ""
 
 
 def host(command):
@@ -60,7 +62,7 @@ class Guest:
         emulator = shutil.which("qemu-system-x86_64") or self.image / "qemu/qemu-system-x86_64"
         command = [emulator, "-accel", ACCELERATOR, "-kernel", self.image / "vmlinuz"]
         command += ["-initrd", self.image / "initrd", "-append"]
-        command += [f"root=/dev/vda rw console=ttyS0 quiet net.ifnames=0 systemd.hostname={self.name} {CLOCK}"]
+        command += [f"root=/dev/vda rw console=ttyS0 quiet net.ifnames=0 systemd.hostname={self.name} {CLOCK} {MITIGATIONS}"]
         command += f"""-cpu max,la57=off -smp 2 -m 1536 -nodefaults -display none -no-reboot
             -serial file:{self.name}.console -drive file={self.name}.root,format=qcow2,if=virtio
             -drive file={self.name}.data,format=raw,if=virtio,discard=unmap""".split()
