@@ -11,13 +11,18 @@ use std::str::FromStr;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use neli::consts::nl::NlmF;
+use neli::consts::rtnl::{Ifa, RtAddrFamily, RtScope, Rtm};
+use neli::consts::socket::NlFamily;
+use neli::nl::NlPayload;
+use neli::router::synchronous::NlRouter;
+use neli::rtnl::{Ifaddrmsg, IfaddrmsgBuilder, RtattrBuilder};
+use neli::utils::Groups;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::net::if_::InterfaceFlags;
+use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use socket2::{Domain, Socket, Type};
 use twinvol_service::runner::Probe;
-
-use crate::tool;
 
 /// A probe asks this many times, and waits this long for each answer.
 const QUESTIONS: u32 = 3;
@@ -117,7 +122,8 @@ impl Address {
                 "another machine has the address {}",
                 self.ip
             );
-            tool::run("ip", ["address", "add", &self.to_string(), "dev", &interface])?;
+            self.change(Rtm::Newaddr, NlmF::CREATE, &interface)
+                .with_context(|| format!("cannot give {interface} the address {self}"))?;
         }
         if let Ok((socket, announcement)) = self.request_from(self.ip) {
             let _the_cable_may_be_out = socket.send(&announcement);
@@ -127,8 +133,25 @@ impl Address {
 
     pub(crate) fn let_go(self) -> Result<()> {
         own_addresses().filter(|(_, ip)| *ip == self.ip).try_for_each(|(interface, _)| {
-            tool::run("ip", ["address", "del", &self.to_string(), "dev", &interface]).map(drop)
+            self.change(Rtm::Deladdr, NlmF::empty(), &interface)
+                .with_context(|| format!("cannot take the address {self} from {interface}"))
         })
+    }
+
+    fn change(self, kind: Rtm, flags: NlmF, interface: &str) -> Result<()> {
+        let attribute =
+            |name| RtattrBuilder::default().rta_type(name).rta_payload(self.ip.octets()).build();
+        let message = IfaddrmsgBuilder::default()
+            .ifa_family(RtAddrFamily::Inet)
+            .ifa_prefixlen(self.prefix.try_into()?)
+            .ifa_scope(RtScope::Universe)
+            .ifa_index(if_nametoindex(interface)?)
+            .rtattrs([attribute(Ifa::Local)?, attribute(Ifa::Address)?].into_iter().collect())
+            .build()?;
+        let (router, _) = NlRouter::connect(NlFamily::Route, None, Groups::empty())?;
+        router
+            .send::<_, _, Rtm, Ifaddrmsg>(kind, flags | NlmF::ACK, NlPayload::Payload(message))?
+            .try_for_each(|answer| answer.map(drop).map_err(|error| anyhow!("{error}")))
     }
 
     /// A socket on its network, and a frame that asks everybody there for it.

@@ -114,7 +114,8 @@ impl Worker {
     fn give_way(&self) -> Result<()> {
         let Some(running) = self.running() else { return Ok(()) };
         let Settings { name, plan, .. } = &running.settings;
-        mount::check_unused(&plan.mount, &units::with_dependents(&plan.units)?)?;
+        mount::check_unused(&plan.mount, &plan.units)
+            .or_else(|_| mount::check_unused(&plan.mount, &units::with_dependents(&plan.units)?))?;
         let began = Instant::now();
         let stopped = units::stop(name, &plan.units);
         eprintln!("the units took {:.2} s to stop", began.elapsed().as_secs_f64());
