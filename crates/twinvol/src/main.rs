@@ -40,7 +40,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use twinvol_host::directory::Directory;
 use twinvol_host::system::memory::Allocator;
-use twinvol_host::system::service::{advice, locate, owner};
+use twinvol_host::system::service::{Supervisor, advice, locate, owner};
 use twinvol_mirror::Refusal;
 
 use self::commands::{Cli, Command};
@@ -54,6 +54,7 @@ fn main() -> ExitCode {
         Ok(command) => command,
         Err(usage) => return health::bad_usage(&usage).unwrap_or_else(|| usage.exit()),
     };
+    let is_daemon = matches!(command, Command::Serve(_));
     let outcome = run(command);
     twinvol_host::log::flush();
     let Err(error) = outcome else { exit(0) };
@@ -62,6 +63,9 @@ fn main() -> ExitCode {
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
         eprintln!("twinvol: {}", format!("{error:#}").trim_end());
         advice(&error).inspect(|advice| eprintln!("{advice}"));
+    }
+    if is_daemon && let Ok(supervisor) = Supervisor::from_environment() {
+        supervisor.linger();
     }
     exit(1)
 }

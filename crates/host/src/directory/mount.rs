@@ -20,8 +20,9 @@ impl Directory {
         let (own, note) = (resolve(&self.path), self.path.join(DATA_MOUNT));
         let data = resolve(&own.join(DATA));
         let fstab = fs::read("/etc/fstab").unwrap_or_default();
+        let is_listed = lists(&fstab, &data) || lists(&fstab, &self.path.join(DATA));
         ensure!(
-            !(lists(&fstab, &data) && is_bare(&data) && !is_bound(&data)),
+            !(is_listed && is_bare(&data) && !is_bound(&data)),
             "{} is in /etc/fstab, and nothing is mounted there; mount the data disk, or a new one",
             data.display()
         );

@@ -13,6 +13,7 @@ use std::time::Duration;
 const RETRY: Duration = Duration::from_millis(100);
 /// So many beats fit in the watchdog's time that a stall must use most of it to be fatal.
 const BEATS_PER_TIMEOUT: u32 = 8;
+const BETWEEN_FAILURES: Duration = Duration::from_millis(500);
 
 pub struct Supervisor {
     /// `None` unless systemd started this process and listens.
@@ -61,6 +62,13 @@ impl Supervisor {
         let more = Duration::from_mins(10).as_micros();
         let _only_for_show = self
             .send(&format!("STATUS=converting the store: {percent}%\nEXTEND_TIMEOUT_USEC={more}"));
+    }
+
+    /// For a daemon that has said why it cannot run. Its unit restarts it at once, as suits a crash.
+    pub fn linger(self) {
+        if self.is_there() {
+            std::thread::sleep(BETWEEN_FAILURES);
+        }
     }
 
     /// For `systemctl status`.
