@@ -6,8 +6,9 @@ use std::path::Path;
 
 use serde_json::json;
 use tempfile::TempDir;
-use twinvol_rig::{Node, PATIENCE, Pair, Settings, Side, run, tied_command};
+use twinvol_rig::{Node, PATIENCE, Pair, Settings, Side, run, tied_command, wait_until};
 
+use crate::missing_mount::serve_b_with_fstab;
 use crate::support::*;
 
 const README: &str = include_str!("../../README.md");
@@ -69,19 +70,29 @@ fn systemd_waits_for_the_data_disk_but_does_not_stop_the_node_with_it() {
 
 #[test]
 fn the_service_does_not_start_on_the_bare_mount_point_of_its_data_disk() {
-    wait_for_turn();
-    let (disk, scratch) = (Mount::small(16 * MIB), TempDir::with_prefix("twinvol-bare-").unwrap());
-    let may_start = |data: &Path, in_fstab: &Path| {
-        let (usual, fstab) = ("/var/lib/twinvol/depot/data", scratch.path().join("fstab"));
-        fs::write(&fstab, data_disks_fstab_line().replace(usual, text(in_fstab))).unwrap();
-        let check = between(UNIT, "\nExecStartPre=", "\n").replace("$$", "$");
-        let check = check.replace("%i", "depot").replace(usual, text(data));
-        run(tied_command("sh").args(["-c", &check]).env("LIBMOUNT_FSTAB", fstab)).succeeded()
+    let pair = Servers::start(depot());
+    pair.b.stop();
+    let may_start = |dir: &Path, in_fstab: &Path| {
+        let line = data_disks_fstab_line().replace("/var/lib/twinvol/depot", text(in_fstab));
+        let _only_fstab_may_tell = fs::remove_file(dir.join("data-mount"));
+        let mut daemon = serve_b_with_fstab(&pair, &line).arg(dir).spawn().unwrap();
+        wait_until("the daemon answers or exits", || {
+            pair.b.try_status().is_some() || daemon.try_wait().unwrap().is_some()
+        });
+        let runs = daemon.try_wait().unwrap().is_none();
+        if runs {
+            tool("kill", &[&daemon.id().to_string()]);
+        }
+        daemon.wait().unwrap();
+        runs
     };
-    let mounted = disk.join("").components().collect::<std::path::PathBuf>();
-    assert!(!may_start(scratch.path(), scratch.path()));
-    assert!(may_start(&mounted, &mounted));
-    assert!(may_start(scratch.path(), &mounted), "a node needs no disk of its own");
+    let (dir, link) = (&pair.b.settings.dir, &pair.scratch().join("link"));
+    std::os::unix::fs::symlink(dir, link).unwrap();
+    assert!(may_start(dir, dir));
+    pair.data_disk(Side::B).unmount().unwrap();
+    assert!(!may_start(dir, dir));
+    assert!(!may_start(link, link));
+    assert!(may_start(dir, pair.scratch()), "a node needs no disk of its own");
 }
 
 /// Leaves `b` nothing but its data disk, as on a new server.

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 
 use twinvol_rig::Side::B;
-use twinvol_rig::{Node, run};
+use twinvol_rig::{Node, Pair, run};
 
 use crate::failed_disk::with_data_in;
 use crate::support::*;
@@ -70,17 +71,23 @@ fn a_node_does_not_follow_a_link_under_a_missing_mount() {
     }
 }
 
+/// It still lacks the node's directory.
+pub(crate) fn serve_b_with_fstab(pair: &Pair, line: &str) -> Command {
+    let fstab = pair.scratch().join("fstab");
+    fs::write(&fstab, line).unwrap();
+    let script = r#"mount --bind "$0" /etc/fstab && exec timeout 20 "$@""#;
+    let mut serve = pair.b.command("unshare");
+    serve.args(["--mount", "sh", "-c", script, text(&fstab), BINARY, "serve"]);
+    serve
+}
+
 #[test]
 fn a_disk_that_was_never_mounted_is_missed_if_it_is_in_fstab() {
     let pair = depot().init();
     fs::remove_dir_all(data_dir(&pair.b)).unwrap();
-    let fstab = pair.scratch().join("fstab");
-    fs::write(&fstab, format!("LABEL=depot {} ext4 nofail 0 2\n", text(&data_dir(&pair.b))))
-        .unwrap();
-    let script = r#"mount --bind "$0" /etc/fstab && exec timeout 20 "$@""#;
-    let mut serve = pair.b.command("unshare");
-    serve.args(["--mount", "sh", "-c", script, text(&fstab), BINARY, "serve"]);
-    assert_refused_and_bare(&pair.b, &run(serve.arg(&pair.b.settings.dir)).refused());
+    let line = format!("LABEL=depot {} ext4 nofail 0 2\n", text(&data_dir(&pair.b)));
+    let refusal = run(serve_b_with_fstab(&pair, &line).arg(&pair.b.settings.dir)).refused();
+    assert_refused_and_bare(&pair.b, &refusal);
 }
 
 /// The node has no note of its mount, as if it had never had one, and sells in a cut.
