@@ -13,7 +13,7 @@ DATABASE = "postgresql@15-main"
 class Depot:
     def __init__(self, image, work):
         self.guests = self.a, self.b = Guest("a", image, work), Guest("b", image, work)
-        self.till = None
+        self.till = self.token = None
 
     def on_both(self, act):
         with ThreadPoolExecutor() as pool:
@@ -36,11 +36,11 @@ class Depot:
                 systemctl daemon-reload; mount --mkdir /var/lib/twinvol/depot/data; systemctl stop postgresql postgresql@15-main""")
 
         self.on_both(prepare)
-        token = self.a.run("""
+        self.token = self.a.run("""
             twinvol init /var/lib/twinvol/depot --volume depot --node a --size 2GiB \
                 --listen 0.0.0.0:7788 --peer b.example:7788 --nbd unix:/run/twinvol/depot.sock >&2
             twinvol invite depot""")
-        self.b.run(f"twinvol join /var/lib/twinvol/depot {token}")
+        self.b.run(f"twinvol join /var/lib/twinvol/depot {self.token}")
         self.await_state("connected")
 
     def open(self):

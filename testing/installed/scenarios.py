@@ -58,6 +58,8 @@ def bad_input(depot):
         refused(a, script, words)
     a.run("test ! -e /etc/twinvol; test ! -e /srv/depot; ! ls /etc/systemd/system/*/twinvol-service*")
     assert depot.status(a)["used_bytes"] == 0
+    refused(depot.b, f"twinvol join /var/lib/twinvol/again {depot.token}", "has been used")
+    depot.b.run("test ! -e /var/lib/twinvol/again")
 
 
 @scenario
@@ -121,6 +123,37 @@ def settings(depot, seller, standby):
         refused(guest, "twinvol set depot nbd=unix:/run/twinvol/other.sock", "service unset")
         refused(guest, "twinvol import depot /root/twinvol.deb --yes", "service stop")
     assert depot.on_both(lambda it: it.run(daemon)) == daemons and depot.till.connections == connections
+
+
+@scenario
+def fleet(depot, seller, standby):
+    """The operator works on the standby, with an inventory from before the seller's new key."""
+    key = standby.run("twinvol fleet keygen")
+    for guest in depot.guests:
+        line = guest.run(f"""twinvol set depot admin=0.0.0.0:7789 >&2; twinvol operator add depot operator {key} >&2
+            twinvol fleet line depot --address {guest.name}.example:7789""")
+        standby.run(f"echo '{line}' >>~/.config/twinvol/inventory")
+    standby.run(f"twinvol trust depot {seller.run('twinvol rotate-key depot')}")
+    seller.run("twinvol rotate-key depot --finish")
+    standby.run("twinvol fleet set --all --yes scrub_per_second=2MiB")
+    depot.on_both(lambda it: it.run("grep '^scrub_per_second.*2MiB' /var/lib/twinvol/depot/twinvol.toml"))
+    for guest in (standby, seller):
+        guest.run(f"systemctl stop {RUNNER}")
+    until("the fleet says so", lambda: "not_serving" in standby.attempt("twinvol fleet status").stdout)
+    said = standby.attempt("twinvol fleet status --timeout 30s").stdout
+    assert said.startswith("ERR") and "2 node(s) run twinvol" in said, said
+    depot.on_both(lambda it: it.run(f"systemctl start {RUNNER}"))
+
+
+@scenario
+def missing_disk(depot, seller, standby):
+    """The daemon keeps trying, and writes nothing into the bare directory."""
+    data, mount = "/var/lib/twinvol/depot/data", "var-lib-twinvol-depot-data.mount"
+    standby.run(f"systemctl stop twinvol@depot {mount}; systemctl mask --runtime {mount}; rm {data}-mount")
+    standby.attempt("systemctl start twinvol@depot")
+    until("it has tried again", lambda: int(standby.run("systemctl show -P NRestarts twinvol@depot")) > 1)
+    standby.run(f"journalctl -u twinvol@depot | grep 'nothing is mounted there'; test -z \"$(ls -A {data})\"")
+    standby.run(f"systemctl unmask --runtime {mount}; systemctl start {mount}")
 
 
 def strike_daemon(depot, seller, faults):
@@ -230,6 +263,27 @@ def dead_seller(depot, seller, standby):
     seller.power_on()
     seller.await_boot()
     assert depot.settle()[0] is standby and "UNPLANNED_TAKEOVER" not in depot.alarms(standby)
+
+
+@scenario
+def standby_behind(depot, seller, standby):
+    """The seller dies in a resync. The standby starts neither at its time, nor after a restart."""
+    starts = depot.audited(standby, "start")
+    standby.run(f"{SET} --alone-after 1s")
+    cut("fibre")
+    seller.run("twinvol resync depot --pause; head -c 4M /dev/urandom >/srv/depot/late; sync /srv/depot/late")
+    cut("fibre", False)
+    depot.await_state("resyncing")
+    time.sleep(2)
+    seller.pull_plug()
+    time.sleep(40)
+    standby.run(f"systemctl restart twinvol@depot {RUNNER}")
+    time.sleep(20)
+    assert depot.audited(standby, "start") == starts and "NOT_SERVING" in depot.alarms(standby)
+    standby.run(SET)
+    seller.power_on()
+    seller.await_boot()
+    assert depot.settle()[0] is seller
 
 
 @scenario
