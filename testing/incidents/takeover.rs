@@ -90,6 +90,24 @@ fn the_service_moves_on_request_and_a_stop_outlasts_both_daemons() {
 }
 
 #[test]
+fn a_move_waits_for_a_pair_that_is_level_a_moment_later() {
+    let pair = depot().cuttable().start();
+    let _on_a = StandIn::on(&pair.a, 600);
+    await_state(&pair.a, "serving");
+    let _on_b = StandIn::on(&pair.b, 600);
+    pair.separate();
+    pair.a.run("resync", &["--pause"]).ok();
+    pair.a.client().write(0, b"sale").unwrap();
+    pair.rejoin("resyncing");
+    let mut command = pair.a.command(BINARY);
+    command.args(["service", "move", text(&pair.a.settings.dir), "b"]);
+    let moving = thread::spawn(move || twinvol_rig::run(&mut command).ok());
+    twinvol_rig::wait_until("it has been asked", || pair.a.log().contains("asks to move"));
+    pair.a.run("resync", &["--resume"]).ok();
+    assert_mentions(&moving.join().unwrap(), "it runs on b");
+}
+
+#[test]
 fn import_is_refused_on_both_nodes_until_the_service_is_stopped() {
     let pair = depot().size_bytes(MIB).start();
     let image = pair.scratch().join("image");

@@ -3,15 +3,15 @@
 use anyhow::Result;
 use serde_json::json;
 use twinvol_admin::control::Query;
-use twinvol_admin::control::client::{self, Connection};
+use twinvol_admin::control::client::Connection;
 use twinvol_host::directory::Directory;
 use twinvol_host::units::exact_size;
 
-use super::{print_json, service};
+use super::{flaps, print_json, service};
 
 pub(super) fn grow(directory: &Directory, size_bytes: u64, json: bool) -> Result<()> {
     let before = Connection::require(directory)?.report()?;
-    client::ask(directory, &Query::Grow { size_bytes })?;
+    flaps::ask(directory, &Query::Grow { size_bytes })?;
     let name = before.service.and_then(|_| service::name_of(directory).ok());
     let device = name.map(|it| twinvol_runner::await_size(&it, size_bytes)).transpose()?.flatten();
     let old_size_bytes = before.status.size_bytes;

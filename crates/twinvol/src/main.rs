@@ -14,6 +14,7 @@ mod demo;
 mod diff;
 mod divergence;
 mod export;
+mod flaps;
 mod fleet;
 mod grow;
 mod health;

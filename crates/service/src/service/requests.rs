@@ -103,6 +103,8 @@ impl Service {
         match target.map(|it| (it.stage, it.unfit)) {
             Some((stage, _)) if stage.is_up() => Ok(()),
             _ if self.theirs.is_none() || !self.outlook.is_level => Err(Refusal::NotLevel),
+            // Its note is a moment older than what the mirror says.
+            Some((_, Some(Unfit::Behind))) => Err(Refusal::NotLevel),
             Some((_, Some(unfit))) => Err(Refusal::Failed(format!("{node} {unfit}"))),
             _ => Ok(()),
         }

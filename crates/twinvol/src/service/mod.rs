@@ -4,7 +4,6 @@ mod args;
 
 use std::fs;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use twinvol_admin::control::client::{self, Connection};
@@ -15,16 +14,14 @@ use twinvol_host::directory::settings::{NbdAddress, check_name};
 use twinvol_host::system::service::locate;
 use twinvol_mirror::{Access, State};
 use twinvol_runner::{Circumstances, Settings, Source};
-use twinvol_service::{Ask, Plan, Refusal, Service};
+use twinvol_service::{Ask, Plan, Refusal};
 
 pub(crate) use self::args::ServiceCommand;
 use self::args::{Place, Set, Wait};
+use crate::flaps::{self, PATIENCE, await_connected, await_report};
 
 const TAKEOVER_SECONDS: u32 = 30;
 const FENCED_TAKEOVER_SECONDS: u32 = 5;
-/// A count, and no time, since the units may take minutes to stop and start.
-const MOST_FLAPS: u32 = 10;
-const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) fn run(command: ServiceCommand) -> Result<()> {
     match command {
@@ -48,15 +45,8 @@ impl Place {
     }
 }
 
-/// Each names where the service is to end up, so one that a flap has cut short can be asked again.
 fn ask(directory: &Directory, ask: Ask) -> Result<()> {
-    let (query, mut flaps) = (Query::Service(ask), 0..MOST_FLAPS);
-    while let Err(error) = client::ask(directory, &query) {
-        let was_flap = error.to_string() == Refusal::LinkLost.to_string()
-            && flaps.next().is_some()
-            && await_report(directory, |it| it.status.state == State::Connected)?.is_some();
-        ensure!(was_flap, error);
-    }
+    flaps::ask(directory, &Query::Service(ask))?;
     status(directory, false)
 }
 
@@ -92,7 +82,7 @@ fn set(args: Set) -> Result<()> {
         );
     };
     let report = match args.format {
-        Some(_) => await_report(&directory, |it| it.status.state == State::Connected)?
+        Some(_) => await_connected(&directory, PATIENCE)?
             .context("--format needs both nodes; wait until `twinvol status` says connected")?,
         None => Connection::require(&directory)?.report()?,
     };
@@ -136,7 +126,7 @@ fn set(args: Set) -> Result<()> {
     let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)
         .inspect_err(|_| drop(is_new.then(|| fs::remove_dir(&mount))))?;
     ensure!(
-        await_report(&directory, |it| known_plan(it) == Some(&set.plan))?.is_some(),
+        await_report(&directory, PATIENCE, |it| known_plan(it) == Some(&set.plan))?.is_some(),
         "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
         set.name
     );
@@ -145,19 +135,6 @@ fn set(args: Set) -> Result<()> {
         _ => eprintln!("The service is set on this node. Set the same on the other."),
     }
     Ok(())
-}
-
-/// `None` if no such report has come in time.
-fn await_report(directory: &Directory, fits: impl Fn(&Report) -> bool) -> Result<Option<Report>> {
-    let began = Instant::now();
-    while began.elapsed() < PATIENCE {
-        let report = Connection::require(directory)?.report()?;
-        if fits(&report) {
-            return Ok(Some(report));
-        }
-        std::thread::sleep(Service::INTERVAL);
-    }
-    Ok(None)
 }
 
 fn known_plan(report: &Report) -> Option<&Plan> {
