@@ -156,6 +156,7 @@ impl Advancing {
         out: &mut Out,
         is_level: impl Fn() -> bool,
     ) {
+        versions.go_on_drafting();
         versions.expire_advance(out.link);
         self.give_up_if(out, |it| !versions.contents().has(it.version));
         let link = self.on_link(out);

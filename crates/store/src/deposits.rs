@@ -63,7 +63,7 @@ pub(crate) struct Deposits {
     /// The sweep is busy. The log then takes the blocks, or a link that flaps would never get any through.
     are_stuck: bool,
     /// No more are expected for now.
-    has_ended: bool,
+    pub(crate) has_ended: bool,
     /// The last answer to whether some blocks are worth a visit.
     verdict: (Range<u32>, bool),
     /// For each of [`SLOT_FILES`], the blocks that no sync covers, and those that one is covering.

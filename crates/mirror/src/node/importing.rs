@@ -81,7 +81,11 @@ impl Node {
         let draft = draft.ok_or(Refusal::NoRoomForImage)?;
         let blocks = match step {
             DraftStep::Finish(image) => {
-                return self.finish_import(id, (number, draft), image, asker);
+                return match self.parts.versions.complete_draft(draft) {
+                    Room::Yes => self.finish_import(id, (number, draft), image, asker),
+                    Room::Later => Ok(false),
+                    Room::No => Err(Refusal::NoRoomForImage),
+                };
             }
             DraftStep::Write(runs) => runs.iter().map(|(_, data)| data.len() / BLOCK_BYTES).sum(),
             DraftStep::Zero(_) => 0,

@@ -38,7 +38,10 @@ impl Versions {
         {
             return Some(it);
         }
-        self.thaw(Scratch(it.version));
+        if self.contents().has(it.version) {
+            self.end_drafting(it.version);
+            self.discard(Scratch(it.version));
+        }
         None
     }
 
@@ -67,9 +70,9 @@ impl Versions {
     }
 
     pub(crate) fn expire_advance(&mut self, link: Option<LinkId>) {
-        if let Some(it) = self.advance.as_mut().filter(|it| it.link != link)
-            && self.now >= *it.kept_until.get_or_insert(self.now + KEPT_UNLINKED)
-        {
+        let Some(it) = self.advance.as_mut().filter(|it| it.link != link) else { return };
+        self.store.hasten_deposits(it.version);
+        if self.now >= *it.kept_until.get_or_insert(self.now + KEPT_UNLINKED) {
             self.drop_advance();
         }
     }
@@ -81,6 +84,7 @@ impl Versions {
             return;
         };
         let (missing, arrived) = (Set::Missing(scratch.0), Set::Changed(scratch.0));
+        self.end_drafting(scratch.0);
         self.space.frozen.remove(&scratch.0);
         self.assign(missing, Set::Missing(new.0));
         self.store.log(Record::Combine { set: missing, op: SetOp::Subtract, with: arrived });

@@ -1,31 +1,15 @@
 //! An import is one write, made alone, that takes a switch to apply. Until then its draft is a scratch
 //! branch, which a crash or a full disk drops. So no volume is ever half imported.
 
-use bytes::Bytes;
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Room, Set, SetOp, VersionId, offset_of};
+use twinvol_store::{BlockSet, Mark, Record, Set, SetOp, VersionId};
 
 use super::notes::{self, IMPORT};
 use super::state::Versions;
 use super::writing::Author;
 use crate::api::{Act, Asker, CopyId, Image, Imported, Notice, plain};
-use crate::change::{Body, Span};
 
 impl Versions {
-    /// An image leaves the reserve to the sales.
-    pub(crate) fn room_in_draft(&mut self, blocks: usize) -> Room {
-        let needed = (blocks * BLOCK_BYTES) as u64 + self.space.reserve_bytes;
-        if blocks > 0 && needed > self.free_bytes() { Room::No } else { self.store.room(blocks) }
-    }
-
-    /// Whole blocks, for which the caller has found room.
-    pub(crate) fn write_draft(&mut self, draft: VersionId, first: u32, data: Bytes, mark: Mark) {
-        let change = Span { offset: offset_of(first), body: Body::Data(data) }.keeping(&[]);
-        let holds_room = self.space.frozen.get_mut(&draft).expect("it is never the volume");
-        holds_room.iter_mut().for_each(|it| it.insert_range(change.blocks()));
-        self.apply(&change, draft, mark);
-    }
-
     pub(crate) fn zero_draft(&mut self, draft: VersionId, blocks: BlockSet) {
         assert_ne!(draft, self.volume());
         self.zero(draft, blocks, Mark::Common);
@@ -63,6 +47,7 @@ impl Versions {
     }
 
     fn switch_to_draft(&mut self, draft: VersionId, identity: Option<u64>) -> Option<CopyId> {
+        assert!(self.set(Set::Missing(draft)).is_empty(), "rule 3: a volume never has holes");
         self.interrupt();
         let keeps_old = !self.has_nothing_to_keep(identity);
         let (mut old, new) = (self.leaving_volume(), self.store.branch(draft));

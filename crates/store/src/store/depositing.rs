@@ -53,6 +53,17 @@ impl Store {
         Some((series.version, blocks))
     }
 
+    pub fn has_deposits_for(&self, version: VersionId) -> bool {
+        self.deposits.series.is_some_and(|it| it.version == version)
+    }
+
+    /// No more come for this version. True while some have yet to be settled.
+    pub fn hasten_deposits(&mut self, version: VersionId) -> bool {
+        let are_due = self.has_deposits_for(version) && self.deposits.count > 0;
+        self.deposits.has_ended |= are_due;
+        are_due
+    }
+
     /// Some deposits of this fetch will never be settled. Their blocks are still missing.
     pub fn has_forfeited(&self) -> bool {
         self.deposits.were_forfeited

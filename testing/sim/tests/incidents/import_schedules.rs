@@ -1,4 +1,4 @@
-//! Random schedules of imports, sales and settlements, among cuts, crashes and power losses.
+//! Random schedules of imports, sales and settlements, among cuts, crashes, power losses and refused writes.
 //!
 //! The oracle follows writes cell by cell, and an import replaces them all. So these run on bare nodes,
 //! one command at a time, against an exact model. `IMPORT_SEEDS` asks for more of them.
@@ -13,7 +13,7 @@ use twinvol_mirror::{
     Image, Lane, LosersClients, Node, Reply, Request, Resolution, State,
 };
 use twinvol_sim::Side;
-use twinvol_store::disk::Disk;
+use twinvol_store::disk::{Disk, DiskError, File, Op};
 use twinvol_store::{BLOCK_BYTES, Tuning, offset_of};
 
 use crate::bare::MemoryDisk;
@@ -43,12 +43,11 @@ struct Depot {
 }
 
 fn open(disk: &mut MemoryDisk, mut rng: Rng) -> Node {
-    let config = Config {
-        access: Access::Shared,
-        store: Tuning::tiny(),
-        audited: false,
-        ..Config::default()
-    };
+    let mut store = Tuning::tiny();
+    if rng.u8(..3) > 0 {
+        (store.paging.least_deposits, store.paging.deposits_per_page) = (rng.u64(1..16), 0);
+    }
+    let config = Config { access: Access::Shared, store, audited: false, ..Config::default() };
     Node::open(disk, config, None, Box::new(move || rng.u64(..))).unwrap()
 }
 
@@ -122,6 +121,12 @@ impl Depot {
     fn deliver(&mut self, side: Side) {
         while let Some(chore) = self.chores[side].pop_front_if(|_| self.rng.u8(..4) > 0) {
             let event = match chore {
+                // A disk may refuse space that it has reserved.
+                Effect::Disk { id, op: Op::Write { file: File::Blocks, .. } }
+                    if self.rng.u32(..self.turns_per_fault) == 0 =>
+                {
+                    Event::Disk { id, outcome: Err(DiskError::NoSpace) }
+                }
                 Effect::Disk { id, op } => Event::Disk { id, outcome: self.disks[side].run(op) },
                 Effect::SaveMemo { id, .. } => Event::MemoSaved(id),
                 _ => unreachable!("it is no chore"),
