@@ -10,11 +10,11 @@ An image could be restored only by writing over the volume with `qemu-img`. That
 |---|---|---|
 | Write through the volume, behind a mark that says "half imported" (not built) | Both disks work at once | Every opening, backup, snapshot and takeover on both nodes must heed the mark. A pipe turns out to be short only at its end, and must then be undone |
 | **Fill a branch, and switch to it** | Nothing changes until one commit. No new state crosses the link | The other node begins only afterwards. An interrupted import begins afresh |
-| Fill a branch on both nodes (not built) | Both of those advantages | The two branches must be proved equal after each cut, which is a second kind of feed |
+| Fill a branch on both nodes (built later; see below) | Both of those advantages | The two branches must be proved equal after each cut, which is a second kind of feed |
 
 The switch counts as one write, made alone. So marks, verdicts and losses need no new rule, and an import in a cut can only diverge.
 
-## Its rate
+## Its rate, at first
 
 `scripts/time-import target/release/twinvol 3`, three runs on an idle 32-core EPYC, in MiB/s. Both nodes share one disk. The host disturbed the first run.
 
@@ -27,7 +27,24 @@ The switch counts as one write, made alone. So marks, verdicts and losses need n
 
 The aim was 0.8 of the disk. Into a blank volume, the first node reaches 0.64, 0.92 and 0.73, and sales can begin then. That leaves out its last 32 MiB and the switch.
 The whole command reaches 0.3, and so misses the aim. The two nodes work one after the other, which alone caps it at 0.5, and the resync runs at about 900 MiB/s.
-On a busy machine the first node also wrote 1.7 bytes for each imported one; fresh zones are zeroed first, but the shares were not isolated. The third option is the way on.
+On a busy machine the first node also wrote 1.7 bytes for each imported one; fresh zones are zeroed first, but the shares were not isolated.
+
+## Both disks at once, and each block once
+
+- **The advance.** The peer is sent what fits in a window, and the resync brings the rest, so the import never waits for the link. No two branches are proved equal: a block that was sent never changes, and the peer uses them only if the feed starts from exactly the imported version.
+- **Deposits.** Long stretches go past the log, on both nodes, as in a long resync.
+
+`scripts/time-import target/release/twinvol 2`, alternately on an idle 32-core EPYC, in MiB/s until both have it. Both nodes share one disk, on which `dd` wrote 941 to 2,103. A resync limit of 100 GiB/s turns the advance off.
+
+| | Into a blank volume | Its first node | Over another image |
+|---|---|---|---|
+| Neither | 608, 577, 487 | 1,840, 1,540, 1,540 | Not run |
+| The advance alone | 254, 342, 381 | 723, 1,020, 1,130 | 193, 245, 204 |
+| **Both** | 637, 487, 593 | 1,430, 1,230, 1,430 | 548, 552, 535 |
+
+The advance alone was a loss there, against my guess. Both together gain nothing into a blank volume: 0.30 to 0.41 of `dd`, where one shared disk allows 0.5. Deposits alone, and a fast disk for each node, were not measured. **So the aim is still missed on fast disks.**
+
+The gain is where the source and the link are the slow parts. 400 MiB from a pipe of 50 MiB/s, over a link of 600 Mbit/s, in memory and on a busy machine, took 14.3, 14.5 and 14.8 s without the advance, and 9.1, 8.7 and 8.6 s with it. That is 0.55 and 0.92 of the source's rate.
 
 ## Choices
 
@@ -36,4 +53,4 @@ On a busy machine the first node also wrote 1.7 bytes for each imported one; fre
 - **Devices are read directly.** A mounted file system writes past the device's cache, so a second pass could read the first one's blocks.
 - **The peer keeps its own old volume as the copy.** At first it dropped that at its switch, and fetched it again: 1 GiB more for each that differed.
 
-The simulator's oracle knows nothing of imports. They are tested on bare nodes, with a crash or a power loss after each turn.
+The simulator's oracle knows nothing of imports. They are tested on bare nodes: with a crash or a power loss after each turn, and by random schedules of their own against an exact model, which also have `settle`. Those catch the four planted bugs of the advance and the deposits; one needed a test of its own.

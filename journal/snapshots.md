@@ -14,7 +14,7 @@ Issue 48, item 1. [Backups](../docs/backups.md) says how to use them.
 
 ## Measured
 
-With `twinvol-bench snapshots`, in the dev profile, on a shared and busy machine. None of it is from a quiet one.
+With `twinvol-bench snapshots`, in the dev profile, on a shared and busy machine.
 
 | Target | Seen | Verdict |
 |---|---|---|
@@ -24,6 +24,15 @@ With `twinvol-bench snapshots`, in the dev profile, on a shared and busy machine
 | `--since` goes by the changes | On 512 GiB: 26 MiB in 0.94 s, 728 MiB in 4.9 s | Met |
 | `export` at 0.8 of the slower disk | 714 MiB/s to the same disk, where fio copied at 179 to 312; about 1,100 to `/dev/null`; on tmpfs 408 against fio's 2,355 | Met on this disk; missed on tmpfs, and not to be expected above about 1 GB/s |
 
-## Left
+Later, with release builds on an idle 32-core EPYC:
 
-- The seven planted bugs compile, but have not been run through `scripts/planted`.
+| Target | Seen | Verdict |
+|---|---|---|
+| Under 10 ms on a full 4 TiB | One run of 32 takes, forged, at 15,000 writes a second: the longest write was 5.5 ms in the median, and 15.3 at worst. In as long a time between takes: 3.3 and 24.7 | Met in the median. The worst is over, but no worse than without a take |
+| `--since` goes by the changes | On 4 TiB: 42 MiB in 1.2 s, 814 MiB in 5.5 s | Met |
+| `export` at 0.8 | With reads of 1 MiB and no copy in the daemon: 1,988, 1,195 and 1,460 MiB/s to the same disk, where `dd` copied at 973, 911 and 1,585. To `/dev/null`, 0.76, 0.86 and 0.98 of `dd`'s reading | Met |
+| 32 cost under 10% | The runs hit their time limit. On a busy machine, skewed: 0.45 of the rate on 512 MiB for 3 s, and 1.21 on 2 GiB for 12 s, with at most 11 MiB more | The rate is not shown |
+
+## The planted bugs
+
+150 schedules catch six of the seven. `snapshot-whole-early` escaped those and the snapshots' named tests, since nothing cut the link before a snapshot's last block. A test now does.

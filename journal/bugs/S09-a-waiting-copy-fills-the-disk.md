@@ -13,8 +13,9 @@ A copy of one sale grew with each overwrite, until mirroring stopped. The runboo
 
 ## Fix
 
-`copies`, the metrics and the fleet show what each copy pins. `COPY_OUTGROWS_DISK` warns as soon as the rest of the volume would not fit, with the way out, and with the time left once there is a rate.
-A copy that is left all the same still fills the disk, since it is never given up on both nodes.
+`copies`, health, the metrics and the fleet show what each copy pins, and `copies` gives the warning too. `COPY_OUTGROWS_DISK` warns as soon as the rest of the volume would not fit, with the way out, and with the time left once there is a rate.
+A copy that is left all the same still fills the disk, since it is never given up on both nodes. The node whose name sorts first keeps the copy and stops mirroring, and the other keeps the volume. If the first is the seller, a cut then stops its sales.
+Letting the loser keep the copy would spare the seller. That was not built, since a store may already have given its part up by the old rule, and both nodes would then lack it.
 
 ## Tests
 
