@@ -5,10 +5,12 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
+use std::time::Instant;
 
+use serde_json::json;
 use tempfile::NamedTempFile;
 use twinvol_rig::nbd::Uri;
-use twinvol_rig::{Node, Output, Pair, run, tied_command};
+use twinvol_rig::{Node, Output, Pair, Side, run, tied_command};
 
 use crate::support::*;
 
@@ -166,6 +168,42 @@ fn an_import_that_is_killed_changes_nothing_and_one_in_a_cut_reaches_the_other_n
     sale.assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "a")), "the copy");
 }
 
+/// The images are long enough to go past the log. `IMPORT_ROUNDS` asks for more rounds.
+#[test]
+fn a_power_loss_at_any_moment_of_an_import_leaves_the_old_volume_or_the_new_on_both_nodes() {
+    let pair = Servers::start(depot().size_bytes(SMALL));
+    let rounds = std::env::var("IMPORT_ROUNDS").map_or(6, |it| it.parse().unwrap());
+    let (mut old, began) = (image(&pair, "first", SMALL), Instant::now());
+    import(&pair.a, &old).ok();
+    let takes = began.elapsed();
+    for round in 0..rounds {
+        let (new, importer) = (image(&pair, &"n".repeat(1 + round), SMALL), Side::BOTH[round % 2]);
+        let victims = [&Side::BOTH[..], &[Side::A], &[Side::B]][round % 3];
+        pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
+        let mut command = pair.node(importer).twinvol("import");
+        let command = command.args([text(&new), "--yes"]).stderr(Stdio::piped()).spawn().unwrap();
+        std::thread::sleep(takes.mul_f64(1.5 * fastrand::f64()));
+        pair.lose_power(victims, || {});
+        victims.iter().for_each(|&side| pair.node(side).start());
+        let was_confirmed = command.wait_with_output().unwrap().status.success();
+        pair.wait_for("connected");
+        let copies = pair.a.copies();
+        println!("round {round}: confirmed {was_confirmed}, {} copies", copies.len());
+        assert!(copies.len() == 1 || (copies.is_empty() && !was_confirmed), "{copies:?}");
+        for node in pair.nodes() {
+            assert_eq!(node.status()["losses"], json!([]));
+            assert_eq!(node.copies().len(), copies.len());
+            assert_equal(if copies.is_empty() { &old } else { &new }, &node.read_only_uri());
+            node.copies().iter().for_each(|copy| assert_equal(&old, &copy_uri(copy)));
+        }
+        let unused = copies.first().map_or(new.clone(), |copy| {
+            pair.a.run("release", &[copy_id(copy), "--yes"]).ok();
+            std::mem::replace(&mut old, new)
+        });
+        fs::remove_file(unused).unwrap();
+    }
+}
+
 #[test]
 fn an_import_in_a_cut_overwrites_no_sale_of_the_other_node() {
     let pair = depot().cuttable().size_bytes(SMALL).start();
@@ -185,7 +223,7 @@ fn an_import_in_a_cut_overwrites_no_sale_of_the_other_node() {
 #[test]
 fn an_image_that_has_no_room_beside_the_volume_is_refused_and_gives_its_room_back() {
     let disk = Mount::small(256 * MIB);
-    let pair = depot().dir(twinvol_rig::Side::A, disk.join("a")).start();
+    let pair = depot().dir(Side::A, disk.join("a")).start();
     let mut sales = Record::written(&pair.a, 0..10);
     wait_for_clients(&pair.a, &[]);
     let script = format!("yes | {BINARY} import \"$0\" - --yes");
