@@ -184,6 +184,8 @@ fn a_copy_is_unsettled_and_outlasts_a_bulk_release_until_both_nodes_have_its_evi
     assert_mentions(&settle(&id, &evidence).refused(), "cannot read the evidence");
     fs::write(&evidence, "abc").unwrap();
     assert_mentions(&settle("0badc0de", &evidence).refused(), "no such");
+    assert_mentions(&settle(&id, Path::new("/dev/zero")).refused(), "it is a device");
+    assert_mentions(&pair.a.run("snapshot", &[&id]).refused(), "there is a copy called");
     assert_eq!([condition(), release()], ["unsettled", "skipped"]);
 
     pair.b.stop();

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -53,7 +54,11 @@ pub(super) fn settle(Settle { node, id, evidence }: &Settle) -> Result<()> {
 fn hash(path: &Path) -> io::Result<EvidenceFile> {
     let (mut file, mut sha256) = (File::open(path)?, digest::Context::new(&digest::SHA256));
     let (mut buffer, mut bytes) = (vec![0; 256 << 10], 0);
+    let is_endless = file.metadata()?.file_type().is_char_device();
     while let count @ 1.. = file.read(&mut buffer)? {
+        if is_endless {
+            return Err(io::Error::other("it is a device; give a file or a pipe"));
+        }
         sha256.update(&buffer[..count]);
         bytes += count as u64;
     }

@@ -31,6 +31,11 @@ pub(super) fn find<'a>(report: &'a Report, name: &str) -> Result<Named<'a>> {
 }
 
 pub(super) fn take(directory: &Directory, name: String) -> Result<()> {
+    if copy_id(&name).is_ok()
+        && let Ok(Named::Copy(id, _)) = find(&Connection::require(directory)?.report()?, &name)
+    {
+        bail!("there is a copy called {id} already; choose another name");
+    }
     let Response::Snapshot(snapshot) = client::ask(directory, &Query::Snapshot(name))? else {
         return Err(unexpected());
     };

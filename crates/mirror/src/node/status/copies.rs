@@ -45,7 +45,10 @@ impl Node {
     pub fn pinned_blocks(&self) -> impl Iterator<Item = (CopyId, u64)> {
         let (contents, copies) =
             (self.parts.versions.contents(), self.parts.versions.catalogue().ordinary());
-        copies.filter_map(|it| Some((it.listing.id, contents.most_apart_from_volume(it.version?))))
+        let used = self.parts.versions.store().used_bytes() / twinvol_store::BLOCK_BYTES as u64;
+        copies.filter_map(move |it| {
+            Some((it.listing.id, contents.most_apart_from_volume(it.version?).min(used)))
+        })
     }
 
     pub(super) fn report_doubt_copies(&self, problems: &mut Problems) {
