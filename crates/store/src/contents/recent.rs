@@ -115,13 +115,19 @@ impl Recent {
             edit(bucket, overlap(&bucket.blocks, &blocks), &mut self.zones);
             self.counts.take(bucket, u64::strict_add);
             blocks.start = bucket.blocks.end;
-            if bucket.weight() > self.bucket_changes
-                && let Some(halves) = bucket.halves()
-            {
-                self.counts.take(bucket, u64::strict_sub);
-                halves.iter().for_each(|half| self.counts.take(half, u64::strict_add));
-                self.insert(halves);
+            if bucket.weight() > self.bucket_changes {
+                self.split(blocks.start);
             }
+        }
+    }
+
+    /// The bucket with that end, if it is worth it.
+    fn split(&mut self, end: u32) {
+        let bucket = &self.buckets[&end];
+        if let Some(halves) = bucket.halves() {
+            self.counts.take(bucket, u64::strict_sub);
+            halves.iter().for_each(|half| self.counts.take(half, u64::strict_add));
+            self.insert(halves);
         }
     }
 
@@ -134,12 +140,19 @@ impl Recent {
     ) {
         self.latest = self.latest.max(position);
         let (put, latest) = (Put::new(block, position, checksum), self.latest);
-        self.edit(block..block + 1, |bucket, _, zones| {
-            zones.add_use(position);
-            if let Some(old) = bucket.step_for(version, newest).put(put) {
-                zones.end_use(old.position(latest));
-            }
-        });
+        // Each snapshot adds a step, and `edit` would count them all twice.
+        let (&end, bucket) = self.buckets.range_mut(block + 1..).next().expect("they cover all");
+        let bucket = Arc::make_mut(bucket);
+        let steps = bucket.steps.len();
+        self.zones.add_use(position);
+        match bucket.step_for(version, newest).put(put) {
+            Some(old) => self.zones.end_use(old.position(latest)),
+            None => self.counts.puts += 1,
+        }
+        self.counts.steps += (bucket.steps.len() - steps) as u64;
+        if bucket.weight() > self.bucket_changes {
+            self.split(end);
+        }
     }
 
     pub(super) fn zero(&mut self, [version, newest]: [VersionId; 2], blocks: Range<u32>, at: u64) {
