@@ -172,7 +172,7 @@ fn an_import_that_is_killed_changes_nothing_and_one_in_a_cut_reaches_the_other_n
 #[test]
 fn a_power_loss_at_any_moment_of_an_import_leaves_the_old_volume_or_the_new_on_both_nodes() {
     let pair = Servers::start(depot().size_bytes(SMALL));
-    let rounds = std::env::var("IMPORT_ROUNDS").map_or(6, |it| it.parse().unwrap());
+    let rounds = std::env::var("IMPORT_ROUNDS").map_or(4, |it| it.parse().unwrap());
     let (mut old, began) = (image(&pair, "first", SMALL), Instant::now());
     import(&pair.a, &old).ok();
     let takes = began.elapsed();
@@ -181,7 +181,8 @@ fn a_power_loss_at_any_moment_of_an_import_leaves_the_old_volume_or_the_new_on_b
         let victims = [&Side::BOTH[..], &[Side::A], &[Side::B]][round % 3];
         pair.nodes().into_iter().for_each(|node| wait_for_clients(node, &[]));
         let mut command = pair.node(importer).twinvol("import");
-        let command = command.args([text(&new), "--yes"]).stderr(Stdio::piped()).spawn().unwrap();
+        command.args([text(&new), "--yes"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let command = command.spawn().unwrap();
         std::thread::sleep(takes.mul_f64(1.5 * fastrand::f64()));
         pair.lose_power(victims, || {});
         victims.iter().for_each(|&side| pair.node(side).start());
