@@ -51,6 +51,7 @@ impl Deliveries {
             lost_packets: self.earlier.lost_packets + lost_packets,
             acknowledged_bytes: self.earlier.acknowledged_bytes + arrived_bytes
                 - first.acknowledged_bytes,
+            received_bytes: self.earlier.received_bytes + tcp.received_bytes - first.received_bytes,
             round_trip: tcp.least_round_trip,
         };
         Some(self.latest)

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::api::Delivery;
+use crate::out::Out;
 
 /// Bytes are late if they have not all arrived after this, and two round trips.
 const LATE_AFTER: Duration = Duration::from_millis(2);
@@ -35,6 +36,10 @@ pub(crate) struct Carriage {
     /// off its acknowledgement gives it for all at once.
     is_trickling: bool,
     was_trickling: bool,
+    /// The kernel's count of what has come in, at the last look.
+    received_bytes: Option<u64>,
+    /// On this link, with the parts of messages that are not yet whole.
+    inward_bytes: u64,
     round_trip: Duration,
     news: Carried,
 }
@@ -52,9 +57,11 @@ impl Carriage {
             Carriage { losses: self.losses, round_trip: self.round_trip, ..Carriage::default() };
     }
 
-    pub(crate) fn note(&mut self, now: Duration, delivery: Delivery) {
-        let Delivery { has_arrived, has_gap, lost_packets, acknowledged_bytes, round_trip } =
+    pub(crate) fn note(&mut self, out: &Out, delivery: Delivery) {
+        let Delivery { has_arrived, has_gap, lost_packets, acknowledged_bytes, round_trip, .. } =
             delivery;
+        let now = out.now;
+        self.note_inward(out, delivery.received_bytes);
         let last_look = std::mem::replace(&mut self.looked_at, now);
         if now > last_look + LONGEST_GAP {
             (self.awaited_since, self.is_trickling, self.was_trickling) = (now, false, false);
@@ -83,6 +90,22 @@ impl Carriage {
         if self.lost_packets[0] > counted {
             self.count_loss(now);
         }
+    }
+
+    /// The kernel also counts the framing, which must not add up while nobody looks.
+    fn note_inward(&mut self, out: &Out, received_bytes: u64) {
+        let before = self.received_bytes.replace(received_bytes).unwrap_or(received_bytes);
+        let is_watched = out.now <= self.looked_at + LONGEST_GAP;
+        let more = if is_watched { received_bytes.saturating_sub(before) } else { 0 };
+        self.inward_bytes = self.inward_bytes.saturating_add(more).max(out.received_bytes);
+    }
+
+    pub(crate) fn inward_bytes(&self, out: &Out) -> u64 {
+        self.inward_bytes.max(out.received_bytes)
+    }
+
+    pub(crate) fn acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes.unwrap_or(0)
     }
 
     fn count_loss(&mut self, now: Duration) {

@@ -2,7 +2,7 @@
 //!
 //! `periods` has the length of every wait, each under its own name, and `timers` the moments from
 //! which they count. `lease` says when a node may count as connected. `patience` says when it leaves
-//! a slow peer, with what `width` has measured, and `lag` when it only warns.
+//! a slow peer, with what `width` and `way_out` have measured, and `lag` when it only warns.
 //!
 //! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
 //! `carriage` and the clients' `pace`, and `relapses` when it tries again.
@@ -17,6 +17,7 @@ mod periods;
 mod relapses;
 mod reprieve;
 mod timers;
+mod way_out;
 mod width;
 mod writers;
 
@@ -27,4 +28,5 @@ pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
 pub(crate) use self::reprieve::Reprieve;
 pub(crate) use self::timers::Timers;
+pub(crate) use self::way_out::Word;
 pub(crate) use self::writers::Writers;

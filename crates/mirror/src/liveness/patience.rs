@@ -17,6 +17,7 @@ use twinvol_store::Ticket;
 
 use super::lag::{Lag, Look};
 use super::periods::Periods;
+use super::way_out::{WayOut, Word};
 use super::width::Width;
 use crate::out::Out;
 use crate::versions::Versions;
@@ -73,7 +74,10 @@ pub(crate) struct Situation {
     pub(crate) limit: Duration,
     pub(crate) writes: Progress,
     pub(crate) read: Option<Waiting>,
-    pub(crate) received_by_peer: Option<u64>,
+    pub(crate) peers_word: Option<Word>,
+    /// These two include the parts of long messages.
+    pub(crate) inward_bytes: u64,
+    pub(crate) acknowledged_bytes: u64,
     pub(crate) has_session: bool,
     pub(crate) follows: bool,
     pub(crate) is_connected: bool,
@@ -92,6 +96,7 @@ struct Traffic {
     /// All that this node had sent at some moment, until the peer has received it.
     awaited: Option<(u64, Duration)>,
     stalls_until: Duration,
+    way_out: WayOut,
 }
 
 #[derive(Default)]
@@ -121,27 +126,35 @@ pub(super) fn rounds(writes: Progress) -> f64 {
 
 impl Traffic {
     /// What a fair link needs for the bytes that have crossed since the last call, and that a request
-    /// may have been queued behind. While the way out is backed up, that is the queue. So what comes in
-    /// counts only once the peer has what went out meanwhile, and for little if that was late.
+    /// may have been queued behind. While the way out is backed up, that is the queue. What comes in
+    /// then counts only once the peer has what went out meanwhile, for little if that was late, and for
+    /// nothing if it crawled.
     fn fair_time(
         &mut self,
         out: &Out,
-        received_by_peer: Option<u64>,
+        situation: &Situation,
         periods: Periods,
         counts_inward: bool,
     ) -> Duration {
+        self.way_out.look(out, situation.peers_word, situation.acknowledged_bytes, periods);
+        let received_by_peer = situation.peers_word.map(|it| it.received_bytes);
         let outward = received_by_peer.unwrap_or(0).clamp(self.outward, out.sent_bytes);
         let mut fair = fair_time(outward - std::mem::replace(&mut self.outward, outward));
         // In a meeting there are no pulses to show that.
         let has_arrived = |&mut (sent, _): &mut _| received_by_peer.is_none() || outward >= sent;
-        if let Some((_, since)) = self.awaited.take_if(has_arrived) {
-            let took = out.now.saturating_sub(since);
-            let before = std::mem::replace(&mut self.inward, out.received_bytes);
-            let inward = fair_time(if counts_inward { out.received_bytes - before } else { 0 });
-            fair += if took > periods.backed_up() { inward.min(MOST_IF_BACKED_UP) } else { inward };
-            if took > periods.link_stall() {
-                self.stalls_until = out.now + STALL_COUNTS_FOR;
-            }
+        let is_clear = self.awaited.is_some() && self.way_out.is_clear(periods);
+        let took =
+            self.awaited.take_if(has_arrived).map(|(_, since)| out.now.saturating_sub(since));
+        if is_clear || took.is_some() {
+            let bytes = situation.inward_bytes
+                - std::mem::replace(&mut self.inward, situation.inward_bytes);
+            let counts = counts_inward && !self.way_out.crawls(out.now);
+            let inward = fair_time(if counts { bytes } else { 0 });
+            let is_backed_up = took > Some(periods.backed_up() + self.way_out.time_inwards());
+            fair += if is_backed_up { inward.min(MOST_IF_BACKED_UP) } else { inward };
+        }
+        if took > Some(periods.link_stall()) {
+            self.stalls_until = out.now + STALL_COUNTS_FOR;
         }
         self.awaited.get_or_insert((out.sent_bytes, out.now));
         fair
@@ -257,7 +270,7 @@ impl Patience {
         out: &Out,
         situation: &Situation,
     ) -> bool {
-        let Situation { limit, writes: progress, read, received_by_peer, .. } = *situation;
+        let Situation { limit, writes: progress, read, .. } = *situation;
         let (now, periods) = (out.now, versions.config().periods());
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
         self.rest.take_if(|(_, until)| now >= *until + periods.forgiveness());
@@ -272,7 +285,7 @@ impl Patience {
         // On a narrow link, the peer's queue is not the cause.
         let counts_inward = out.link.is_some() && !is_narrow;
         let outward_before = self.traffic.outward;
-        let fair = self.traffic.fair_time(out, received_by_peer, periods, counts_inward);
+        let fair = self.traffic.fair_time(out, situation, periods, counts_inward);
         if let Some((_, began)) = self.timed.take_if(|(ticket, _)| versions.is_durable(*ticket)) {
             self.commit_time = now.saturating_sub(began);
         } else if progress.is_busy && !versions.is_durable(versions.ticket()) {

@@ -214,8 +214,7 @@ impl Periods {
         self.heartbeat().mul_f64(1.5)
     }
 
-    /// After this long the way out is backed up. A sound link's buffers may hold that word up for
-    /// some seconds, behind the peer's writes.
+    /// After this long on the way out alone, that is backed up.
     pub(crate) fn backed_up(self) -> Duration {
         5 * self.heartbeat() + Duration::from_millis(2500)
     }

@@ -1,13 +1,16 @@
 //! What each node keeps telling the other of its own progress.
 
+use std::time::Duration;
+
 use twinvol_store::Set;
 
 use super::state::Session;
 use crate::api::Lane;
 use crate::feed::Inbound;
+use crate::liveness::Word;
 use crate::parts::Parts;
 use crate::versions::Versions;
-use crate::wire::{Message, Pulse};
+use crate::wire::{Message, Pulse, micros};
 
 impl Session {
     pub(super) fn send_pulse(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
@@ -30,12 +33,14 @@ impl Session {
             last_own_write_unix_seconds: versions.ledger().last_own_write_unix_seconds,
             is_impatient: self.is_impatient,
             wants_feed: self.holds_clients(versions) && parts.writes.oldest_queued().is_some(),
+            at_micros: Some(micros(parts.out.now)),
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {
                 missing_blocks: pulse.missing_blocks,
                 received_bytes: pulse.received_bytes,
                 used_bytes: pulse.used_bytes,
+                at_micros: pulse.at_micros,
                 ..last
             } != pulse
         });
@@ -94,8 +99,11 @@ impl Session {
             && !self.peers_pulse.is_some_and(|pulse| pulse.wants_feed)
     }
 
-    pub(crate) fn received_by_peer(&self) -> Option<u64> {
-        self.peers_pulse.map(|pulse| pulse.received_bytes)
+    pub(crate) fn peers_word(&self) -> Option<Word> {
+        self.peers_pulse.map(|it| Word {
+            received_bytes: it.received_bytes,
+            sent_at: it.at_micros.map(Duration::from_micros),
+        })
     }
 
     /// Left to move, in both directions, and the total that this is part of.

@@ -43,6 +43,9 @@ pub(crate) struct Pulse {
     #[n(10)]
     #[cbor(default)]
     pub(crate) wants_feed: bool,
+    /// By the sender's own clock. See `liveness::way_out`.
+    #[n(11)]
+    pub(crate) at_micros: Option<u64>,
 }
 
 /// It is answered at once, with a heartbeat.

@@ -36,6 +36,14 @@ impl Tally {
         (self.awaited_bytes, self.crossing) = (self.arrived_bytes, None);
     }
 
+    pub(super) fn crossed_bytes(&self, now: Duration) -> u64 {
+        let part = self.crossing.as_ref().filter(|(time, _)| time.contains(&now));
+        let part = part.map_or(0, |(time, bytes)| {
+            u128::from(*bytes) * (now - time.start).as_nanos() / (time.end - time.start).as_nanos()
+        });
+        self.arrived_bytes + u64::try_from(part).expect("it is a part")
+    }
+
     /// `is_open`: bytes get to the peer's socket, and its acknowledgements get back.
     pub(super) fn look(
         &mut self,
@@ -44,13 +52,8 @@ impl Tally {
         round_trip: Duration,
         bytes_on_their_way: impl FnOnce() -> usize,
     ) -> Delivery {
-        let part = self.crossing.as_ref().filter(|(time, _)| time.contains(&now));
-        let part = part.map_or(0, |(time, bytes)| {
-            u128::from(*bytes) * (now - time.start).as_nanos() / (time.end - time.start).as_nanos()
-        });
         if is_open {
-            self.acknowledged_bytes =
-                self.arrived_bytes + u64::try_from(part).expect("it is a part");
+            self.acknowledged_bytes = self.crossed_bytes(now);
         }
         let has_arrived = is_open && self.arrived_bytes >= self.awaited_bytes;
         if has_arrived {
@@ -58,10 +61,10 @@ impl Tally {
         }
         Delivery {
             has_arrived,
-            has_gap: false,
             lost_packets: self.lost_packets,
             acknowledged_bytes: self.acknowledged_bytes,
             round_trip,
+            ..Delivery::default()
         }
     }
 }

@@ -168,7 +168,8 @@ impl World {
         let bytes = || queue.iter().map(|(.., packet)| packet.bytes()).sum();
         let outward =
             tally.look(self.now, is_open && has_socket, 2 * self.setup.link_latency, bytes);
-        Some(Delivery { has_gap, ..outward })
+        let received_bytes = self.link.towards[side].tally.crossed_bytes(self.now);
+        Some(Delivery { has_gap, received_bytes, ..outward })
     }
 
     /// Something between the nodes resets their connection.

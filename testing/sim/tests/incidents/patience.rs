@@ -575,24 +575,33 @@ fn over_4_mib_a_second_of_the_peers_writes_do_not_excuse_a_narrow_way_out() {
     assert!(leaves_a_busy_peer(&mut pair, A, 110), "it stays beside the narrow link");
 }
 
-/// Open bug H3: with under four rounds of writes a second no trial is made, so the link is not found narrow.
+/// With under four rounds of writes a second no trial is made.
 #[test]
-#[should_panic = "it stays beside the narrow link"]
 fn the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight() {
-    let mut setup = roomy_on_a_link_of_100_mbit();
+    assert!(leaves_way_out(1, millis(27), 12), "it stays beside the narrow link");
+}
+
+#[test]
+fn a_queue_on_a_modest_way_out_is_no_reason_to_leave_a_busy_peer() {
+    assert!(!leaves_way_out(2, millis(5), 60));
+}
+
+/// A makes so many sales at once, again and again, while 6.5 MB/s come in.
+fn leaves_way_out(seed: u64, time_per_block: Duration, depth: u32) -> bool {
+    let mut setup = Setup { seed, ..roomy_on_a_link_of_100_mbit() };
     setup.disk_latency = [millis(1); 2];
     let mut pair = Pair::level_with(setup);
-    pair.narrow_towards(B, millis(27));
+    pair.narrow_towards(B, time_per_block);
     let (end, mut sales) = (pair.now() + millis(30_000), Vec::new());
     while pair.now() < end && pair.status(A).counters.separations_total == 0 {
         pair.start_write(B, 36..36 + 160 * 3);
         pair.run_for(millis(100));
         sales.retain(|&sale| pair.take_outcome(sale).is_none());
         if sales.is_empty() {
-            sales.extend((0..12).map(|block| pair.begin_write(A, block)));
+            sales.extend((0..depth).map(|sale| pair.begin_write(A, sale % 12)));
         }
     }
-    assert!(pair.now() < end, "it stays beside the narrow link");
+    pair.now() < end
 }
 
 /// A makes one sale after another for 30 s, and every so many meet a `stall` of 200 ms. Returns how many
@@ -812,18 +821,15 @@ fn a_follower_stays_behind_a_deep_queue_after_a_reset() {
     }
 }
 
-/// Open bug H3: so late a word is taken for a way out that is backed up.
+/// So late a word could pass for a way out that is backed up.
 #[test]
-#[should_panic = "it leaves a sound link"]
 fn a_follower_stays_if_the_buffers_hold_over_three_seconds() {
     let mut pair = pair_with_buffers(16);
     queue_up(&mut pair, 64);
     stays_linked(&mut pair, millis(15_000), None);
 }
 
-/// Open bug H3: a message counts only once it is whole, so what a reset cuts short excuses nothing.
 #[test]
-#[should_panic = "it leaves a sound link"]
 fn a_follower_stays_if_a_reset_cuts_a_very_large_write_short() {
     let mut pair = pair_with_buffers(0);
     pair.start_write(A, 3..15_000);
