@@ -28,6 +28,9 @@ use super::quota::{Load, MODEST, Quota};
 const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
 /// The most that a turn reads of one client, except within a large payload.
 const READ_BYTES: usize = 64 << 10;
+/// After a read of this much, the next goes straight into the input. That spares a copy, and leaves up to
+/// half of each buffer unused.
+const LONG_READ_BYTES: usize = 16 << 10;
 /// A client makes progress whenever it has moved this much. A trickle does not count.
 const PROGRESS_BYTES: usize = 1 << 20;
 const WRITES_PER_TURN: usize = 4;
@@ -90,6 +93,7 @@ pub(super) struct Client {
     tls: Option<Arc<ServerConfig>>,
     phase: Phase,
     input: BytesMut,
+    last_read_bytes: usize,
     arrivals: Arrivals,
     presence: Presence,
     /// When the node takes it to have been there last.
@@ -150,6 +154,7 @@ impl Client {
             tls,
             phase: Phase::Reading,
             input: BytesMut::new(),
+            last_read_bytes: 0,
             arrivals: Arrivals::new(is_tcp),
             presence: Presence::default(),
             told_seen: None,
@@ -274,8 +279,12 @@ impl Client {
         if self.input.is_empty() && self.nbd.is_between_requests() {
             self.request_sent_after = self.read_sent_after;
         }
-        let count = self.read_once(scratch)?;
-        self.arrivals.after_read(now, count);
+        let room = self.input.capacity() - self.input.len();
+        if self.last_read_bytes >= LONG_READ_BYTES && self.reserved_bytes == 0 && room < READ_BYTES {
+            self.input.reserve(2 * READ_BYTES - self.input.len().min(READ_BYTES));
+        }
+        self.last_read_bytes = self.read_once(scratch)?;
+        self.arrivals.after_read(now, self.last_read_bytes);
         if !self.stream.is_readable() {
             self.arrivals.was_empty(now);
         }
