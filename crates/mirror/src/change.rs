@@ -26,7 +26,8 @@ pub(crate) fn chained(before: u32, hash: u32) -> u32 {
 }
 
 pub(crate) fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
-    a.start < b.end && b.start < a.end
+    // No branch, since long lists of scattered blocks are searched with this.
+    (a.start < b.end) & (b.start < a.end)
 }
 
 /// A client's write: any bytes.

@@ -280,7 +280,8 @@ impl Client {
             self.request_sent_after = self.read_sent_after;
         }
         let room = self.input.capacity() - self.input.len();
-        if self.last_read_bytes >= LONG_READ_BYTES && self.reserved_bytes == 0 && room < READ_BYTES {
+        if self.last_read_bytes >= LONG_READ_BYTES && self.reserved_bytes == 0 && room < READ_BYTES
+        {
             self.input.reserve(2 * READ_BYTES - self.input.len().min(READ_BYTES));
         }
         self.last_read_bytes = self.read_once(scratch)?;

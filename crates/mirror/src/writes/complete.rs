@@ -59,6 +59,7 @@ impl Writes {
         let was_held = self.has_most_in_flight() && !self.queue.is_empty();
         while let Some(done) = self.applied.pop_front_if(may_answer) {
             out.goes_on |= was_held;
+            self.applied_blocks.pop_front();
             self.completed += 1;
             if let Some(write) = done.write {
                 let was_cut = done.mirrored_at.is_some() && !done.wait.is_in_feed();

@@ -58,6 +58,7 @@ impl Writes {
     pub(crate) fn forget_disk(&mut self, out: &mut Out) {
         self.fail_applied(out, RequestError::DiskFailed, Reprieve::NONE);
         self.applied.clear();
+        self.applied_blocks.clear();
         self.unseen.lost_track(out.now);
         self.queue = self
             .take_unapplied()

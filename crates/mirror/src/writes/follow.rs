@@ -73,12 +73,14 @@ impl Writes {
         if write.is_none() {
             self.company.note(now, &blocks);
         }
-        self.await_disks(Applied {
+        self.await_disks(
             blocks,
-            wait: Wait::new(versions.ticket(), place),
-            write_number,
-            mirrored_at: Some(now),
-            write,
-        });
+            Applied {
+                wait: Wait::new(versions.ticket(), place),
+                write_number,
+                mirrored_at: Some(now),
+                write,
+            },
+        );
     }
 }

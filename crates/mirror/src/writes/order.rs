@@ -319,13 +319,15 @@ impl Writes {
             self.late.wrote(place, blocks.clone());
         }
 
-        self.await_disks(Applied {
+        self.await_disks(
             blocks,
-            wait: Wait::new(versions.ticket(), place),
-            write_number: write_number.filter(|_| in_doubt_as.is_none()),
-            mirrored_at: place.map(|_| now),
-            write,
-        });
+            Applied {
+                wait: Wait::new(versions.ticket(), place),
+                write_number: write_number.filter(|_| in_doubt_as.is_none()),
+                mirrored_at: place.map(|_| now),
+                write,
+            },
+        );
     }
 
     pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {

@@ -20,8 +20,6 @@ use crate::wire::Label;
 
 /// Logged in the store, and waiting to become durable.
 pub(super) struct Applied {
-    /// Those that it changed in the volume.
-    pub(super) blocks: Range<u32>,
     pub(super) wait: Wait,
     /// If it went into the volume.
     pub(super) write_number: Option<WriteNumber>,
@@ -51,6 +49,8 @@ pub(crate) struct Writes {
     pub(super) tokens: u64,
     /// In the order in which they were logged, which is also the order in which they complete.
     pub(super) applied: VecDeque<Applied>,
+    /// What each of those changed in the volume. Every read searches this, so it is kept apart.
+    pub(super) applied_blocks: VecDeque<Range<u32>>,
     /// How many have left `applied`.
     pub(super) completed: u64,
     /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
@@ -147,7 +147,7 @@ impl Writes {
 
     /// What [`Self::completed`] must reach before these blocks may be shown to a client.
     pub(crate) fn needed_for(&self, blocks: &Range<u32>) -> u64 {
-        let last = self.applied.iter().rposition(|applied| overlap(&applied.blocks, blocks));
+        let last = self.applied_blocks.iter().rposition(|applied| overlap(applied, blocks));
         last.map_or(0, |index| self.completed + index as u64 + 1)
     }
 
@@ -160,10 +160,12 @@ impl Writes {
         self.completed
     }
 
-    pub(super) fn await_disks(&mut self, next: Applied) {
+    pub(super) fn await_disks(&mut self, blocks: Range<u32>, next: Applied) {
         let is_in_order = self.applied.back().is_none_or(|last| last.wait.comes_before(&next.wait));
         assert!(is_in_order, "a write would complete before one that was logged earlier");
+        assert_eq!(self.applied.len(), self.applied_blocks.len());
         self.applied.push_back(next);
+        self.applied_blocks.push_back(blocks);
     }
 
     /// It goes first, but for the forwarded writes and the trials that have had their place before it.

@@ -83,7 +83,8 @@ impl Step {
         // The list is seldom in the cache, and its end has to be moved anyway. So this beats bisecting.
         const STRIDE: usize = 16;
         let is_before = |it: &Put| it.block < put.block;
-        let start = STRIDE * self.puts.chunks(STRIDE).rposition(|it| is_before(&it[0])).unwrap_or(0);
+        let start =
+            STRIDE * self.puts.chunks(STRIDE).rposition(|it| is_before(&it[0])).unwrap_or(0);
         let index = start + self.puts[start..].iter().take_while(|it| is_before(it)).count();
         if let Some(old) = self.puts.get_mut(index).filter(|it| it.block == put.block) {
             return Some(std::mem::replace(old, put));
