@@ -52,6 +52,7 @@ To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md
 - [durability](durability.md): one type says when a write may be answered.
 - [short-path](short-path.md): fewer threads wake for a write, polling is limited, and long writes are done in pieces.
 - [lone-write](lone-write.md): where one write's time goes, and what polling gains and costs.
+- [courier](courier.md): a busy link is lent to a thread of its own, which ends the backlog at twice a database's load.
 - [write-path](write-path.md): the first tuning of threads and batches. Superseded by short-path and carried-commits.
 - [disk-engines](disk-engines.md), [device-queue](device-queue.md): two ways to keep the event loop from sleeping in io_uring. Superseded by the worker threads of short-path.
 
