@@ -50,6 +50,7 @@ use super::opener::{NewDisk, Opener};
 use super::place::DISPLACED;
 use super::ports::Ports;
 use super::resync_rate::ResyncRate;
+use super::scrub::ScrubSaver;
 use super::waiter::{FirstNews, Waiter};
 use super::{notices, token};
 use crate::service::ServiceDriver;
@@ -60,6 +61,8 @@ const SCRATCH_BYTES: usize = 256 << 10;
 /// A turn looks for events again if its last look is older than this.
 const STALE_LOOK: Duration = Duration::from_millis(1);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
+/// So that it shares a turn with a heartbeat.
+const TIDY_SLACK: Duration = Duration::from_millis(120);
 const RESUBMIT_DELAY: Duration = Duration::from_millis(1);
 /// A stop waits about this long at most for its last look at the store's files.
 const LAST_LOOK: Duration = Duration::from_secs(1);
@@ -124,6 +127,7 @@ pub(super) struct EventLoop {
     lifeline: Option<Lifeline>,
     observers: Observers,
     service: ServiceDriver,
+    scrub: ScrubSaver,
     settings: Settings,
 
     poll: Poll,
@@ -194,12 +198,14 @@ impl EventLoop {
                 &parts.directory,
                 &parts.apart,
             ),
+            scrub: ScrubSaver::new(parts.directory.clone(), &parts.apart),
             node: parts.node,
             link: Link::new(&settings.peer, parts.credentials, config.periods(), waker.clone())?,
             clients: Clients::new(
                 parts.nbd_listener,
                 parts.nbd_tls.clone(),
                 registry,
+                &parts.apart,
                 waker.clone(),
             )?,
             gauge: parts.gauge,
@@ -465,7 +471,7 @@ impl EventLoop {
         .chain(self.last_look.as_ref().map(|it| it.0).filter(|&until| until > now))
         .chain(budget.map(|wait| now + wait))
         .chain(self.askers.iter().any(|(asked, _)| *asked > now).then_some(now))
-        .fold(self.next_tidy, Duration::min)
+        .fold(self.next_tidy + TIDY_SLACK, Duration::min)
     }
 
     fn wish_for_link(&self) -> Wish {
@@ -735,6 +741,7 @@ impl EventLoop {
         let resyncing = Progress::applies_to(&status);
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
         self.tend_lifeline(status.used_bytes);
+        self.scrub.note(now, status.scrub);
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
         // The first time, the start's buffers go back, whatever has been done since.
         if self.work_at_tidy.replace(work).is_none_or(|before| before == work && !resyncing) {

@@ -64,19 +64,19 @@ impl Gauge {
         sender.send(measure(&data, &reserve)?).expect("the receiver is here");
         thread::Builder::new().name("space".into()).spawn(move || {
             loop {
-                let asker = match requested.recv_timeout(INTERVAL) {
+                let request = match requested.recv_timeout(INTERVAL) {
                     Err(RecvTimeoutError::Disconnected) => return,
-                    request => request.ok().flatten(),
+                    request => request.ok(),
                 };
                 set_busy(Some(Instant::now()));
                 place.tend(&mut durable_home);
                 // If these fail, so does the disk, and the node finds that out for itself.
                 if let Ok(reading) = measure(&data, &reserve) {
                     let _it_has_been_replaced = sender.send(reading);
-                    let _ = waker.wake();
                 }
-                if let Some(asker) = asker {
-                    let _it_has_given_up = space(&data).map(|space| asker.send(space));
+                // One that nobody has asked for can wait for the next heartbeat.
+                if let Some(asker) = request {
+                    let _it_has_given_up = asker.map(|it| space(&data).map(|space| it.send(space)));
                     let _ = waker.wake();
                 }
                 set_busy(None);

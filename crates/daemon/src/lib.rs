@@ -189,7 +189,6 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.listen,
         settings.peer
     );
-    scrub::save_now_and_then(handle.clone());
     let scrub = event_loop.run();
     socket_files.0 = handle.ports.socket_files();
     note_stop(directory.clone(), scrub?, &handle.apart);

@@ -11,6 +11,7 @@ use twinvol_admin::audit::writer::{self, Job, Log, Progress, Synced};
 use twinvol_admin::report::health::{self, Finding};
 use twinvol_admin::report::{AuditReport, Report};
 use twinvol_host::system::apart::Apart;
+use twinvol_host::system::on_call::OnCall;
 use twinvol_host::system::queue::Producer;
 use twinvol_host::units;
 use twinvol_mirror::{Deed, Node, State};
@@ -28,7 +29,7 @@ pub enum News {
 }
 
 pub(super) struct Observers {
-    to_log: Sender<Job>,
+    to_log: OnCall<Job>,
     from_log: Receiver<Progress>,
     /// Deeds that the log's thread has yet to sync.
     unsynced: usize,
@@ -59,7 +60,7 @@ impl Observers {
             let _the_loop_has_ended = sender.send(outcome);
             let _ = waker.wake();
         };
-        let to_log = apart.spawn("start", move || writer::start(log, report)).wait()??;
+        let to_log = writer::start(apart, log, report);
         Ok(Observers {
             to_log,
             from_log,
@@ -123,7 +124,7 @@ impl Observers {
         self.posted = old_deeds;
         (self.unsynced, self.rewinds) = (0, self.rewinds + 1);
         let job = Job::Rewind(node.witness().anchor);
-        self.to_log.send(job).expect("the log's thread outlives the loop");
+        self.to_log.send(job);
     }
 
     /// After the node's poll. Says whether readers should now have a report.
@@ -139,7 +140,7 @@ impl Observers {
                 self.log_progressed = now;
             }
             self.unsynced += deeds.len();
-            self.to_log.send(Job::Append(deeds)).expect("the log's thread outlives the loop");
+            self.to_log.send(Job::Append(deeds));
         }
         self.answer_deciders(now, node);
         let state = node.settled_state();

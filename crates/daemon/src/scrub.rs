@@ -2,20 +2,32 @@
 
 use std::time::Duration;
 
-use crate::handle::{Call, Handle};
+use twinvol_host::directory::Directory;
+use twinvol_host::system::apart::Apart;
+use twinvol_host::system::on_call::OnCall;
+use twinvol_mirror::ScrubProgress;
 
 const INTERVAL: Duration = Duration::from_secs(600);
 
-pub(super) fn save_now_and_then(handle: Handle) {
-    let _it_ends_with_the_daemon = handle.apart.clone().spawn("scrub", move || {
-        loop {
-            std::thread::sleep(INTERVAL);
-            let Ok(report) = handle.call(Call::Report).wait() else { return };
-            if let Some(Err(error)) =
-                report.status.scrub.map(|it| handle.directory.set_scrub_progress(&it))
-            {
+pub(super) struct ScrubSaver {
+    saves: OnCall<ScrubProgress>,
+    due: Duration,
+}
+
+impl ScrubSaver {
+    pub(super) fn new(directory: Directory, apart: &Apart) -> ScrubSaver {
+        let saves = OnCall::new(apart, "scrub", move |progress, _| {
+            if let Err(error) = directory.set_scrub_progress(&progress) {
                 log!("WARNING: a restart would set the scrub back: {error:#}");
             }
+        });
+        ScrubSaver { saves, due: INTERVAL }
+    }
+
+    pub(super) fn note(&mut self, now: Duration, progress: Option<ScrubProgress>) {
+        if now >= self.due {
+            self.due = now + INTERVAL;
+            progress.into_iter().for_each(|it| self.saves.send(it));
         }
-    });
+    }
 }

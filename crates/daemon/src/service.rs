@@ -1,12 +1,13 @@
 //! Drives the [`Service`] beside the node, and saves its record on a thread of its own.
 
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use twinvol_admin::report::health::{self, Finding};
 use twinvol_host::directory::Directory;
 use twinvol_host::system::apart::Apart;
+use twinvol_host::system::on_call::OnCall;
 use twinvol_mirror::{Asker, Node};
 use twinvol_service::runner::{Brief, Report};
 use twinvol_service::{Ask, Record, Service, Status};
@@ -31,12 +32,12 @@ pub(crate) struct ServiceDriver {
     news: Option<u64>,
     operator: Option<Sender<Result<()>>>,
     runners: Vec<Sender<Brief>>,
-    saves: Sender<Save>,
+    saves: OnCall<Save>,
 }
 
 impl ServiceDriver {
     pub(crate) fn new(now: Duration, node: &Node, directory: &Directory, apart: &Apart) -> Self {
-        let (ours, (saves, asked)) = (directory.clone(), mpsc::channel());
+        let ours = directory.clone();
         let saved = apart.spawn("service", move || ours.service_record()).wait().flatten();
         let record = match saved.map(|text| text.map(|it| serde_json::from_str(&it))) {
             Ok(None) => Record::default(),
@@ -50,7 +51,7 @@ impl ServiceDriver {
             }
         };
         let directory = directory.clone();
-        let _runs_to_the_end = apart.spawn("service", move || save(&directory, &asked));
+        let saves = OnCall::new(apart, "service", move |first, more| save(&directory, first, more));
         let service = Service::new(now, node, record, fastrand::u64(..));
         ServiceDriver { service, due: now, news: None, operator: None, runners: Vec::new(), saves }
     }
@@ -100,13 +101,13 @@ impl ServiceDriver {
             .drain(..)
             .for_each(|runner| _ = runner.send(self.service.brief(node.size_bytes())));
         if let Some(record) = self.service.take_record() {
-            _ = self.saves.send(Save::Record(record));
+            self.saves.send(Save::Record(record));
         }
         if let Some(answer) = self.service.take_answer()
             && let Some(operator) = self.operator.take()
         {
             match answer {
-                Ok(()) => _ = self.saves.send(Save::Confirm(operator)),
+                Ok(()) => self.saves.send(Save::Confirm(operator)),
                 Err(refusal) => _ = operator.send(Err(refusal.into())),
             }
         }
@@ -121,11 +122,12 @@ impl ServiceDriver {
     }
 }
 
-fn save(directory: &Directory, asked: &Receiver<Save>) {
-    let (mut unsaved, mut has_failed) = (None, false);
-    loop {
+/// Returns once nothing is unsaved.
+fn save(directory: &Directory, first: Save, more: &Receiver<Save>) {
+    let (mut first, mut unsaved, mut has_failed) = (Some(first), None, false);
+    while first.is_some() || has_failed {
         let mut operator = None;
-        match asked.recv_timeout(if has_failed { SAVE_RETRY } else { Duration::MAX }) {
+        match first.take().map_or_else(|| more.recv_timeout(SAVE_RETRY), Ok) {
             Ok(Save::Record(record)) => unsaved = serde_json::to_string(&record).ok(),
             Ok(Save::Confirm(answer)) => operator = Some(answer),
             Err(RecvTimeoutError::Timeout) => {}

@@ -122,9 +122,10 @@ fn after_an_attach_the_old_stores_deeds_and_the_new_ones_are_each_there_once() {
             if is_same_store { witness } else { Witness::default() };
         deeds.push(Deed { unix_millis: 2000, act: Act::Attach { empty: !is_same_store } });
         let (path, (sender, progress)) = (log.path.clone(), std::sync::mpsc::channel());
-        let jobs = writer::start(log, move |made| sender.send(made).unwrap()).unwrap();
+        let apart = twinvol_host::system::apart::Apart::new().unwrap();
+        let jobs = writer::start(&apart, log, move |made| sender.send(made).unwrap());
         for job in [Job::Append(vec![deed(5)]), Job::Rewind(anchor), Job::Append(deeds.clone())] {
-            jobs.send(job).unwrap();
+            jobs.send(job);
         }
         let mut after = progress.iter().skip_while(|made| !matches!(made, Progress::Rewound));
         let Some(Progress::Synced(synced)) = after.nth(1) else { panic!("it was not synced") };

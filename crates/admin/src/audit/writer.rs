@@ -7,11 +7,13 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use twinvol_host::directory::sync_directory;
+use twinvol_host::system::apart::Apart;
+use twinvol_host::system::on_call::OnCall;
 use twinvol_host::units;
 use twinvol_mirror::{Act, Anchor, Deed, Identity, Logged};
 
@@ -49,17 +51,20 @@ pub enum Progress {
 }
 
 /// The queue is bounded by the node's outbox, which holds each deed until `report` has covered it.
-pub fn start(log: Log, report: impl Fn(Progress) + Send + 'static) -> io::Result<Sender<Job>> {
-    let (sender, jobs) = mpsc::channel();
-    std::thread::Builder::new().name("audit".into()).spawn(move || run(log, &jobs, report))?;
-    Ok(sender)
+pub fn start(
+    apart: &Apart,
+    mut log: Log,
+    report: impl Fn(Progress) + Send + 'static,
+) -> OnCall<Job> {
+    OnCall::new(apart, "audit", move |job, more| run(&mut log, job, more, &report))
 }
 
-fn run(mut log: Log, input: &Receiver<Job>, report: impl Fn(Progress)) {
-    let (mut deeds, mut due) = (Vec::new(), None::<Instant>);
+/// Returns once all deeds are synced.
+fn run(log: &mut Log, job: Job, input: &Receiver<Job>, report: impl Fn(Progress)) {
+    let (mut job, mut deeds, mut due) = (Some(job), Vec::new(), None::<Instant>);
     loop {
         let wait = due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
-        let first = match input.recv_timeout(wait) {
+        let first = match job.take().map_or_else(|| input.recv_timeout(wait), Ok) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => first.ok(),
         };
@@ -78,7 +83,7 @@ fn run(mut log: Log, input: &Receiver<Job>, report: impl Fn(Progress)) {
             }
         }
         if deeds.is_empty() {
-            continue;
+            return;
         }
         let is_urgent = |deed: &Deed| deed.act.is_grave() || matches!(deed.act, Act::Stop {});
         let sync = Instant::now() >= *due.get_or_insert(Instant::now() + SYNC_DELAY)
@@ -86,10 +91,7 @@ fn run(mut log: Log, input: &Receiver<Job>, report: impl Fn(Progress)) {
             || deeds.iter().any(is_urgent);
         match log.write(&deeds, sync) {
             Ok(None) => {}
-            Ok(Some(synced)) => {
-                (deeds, due) = (Vec::new(), None);
-                report(Progress::Synced(synced));
-            }
+            Ok(Some(synced)) => return report(Progress::Synced(synced)),
             Err(error) => {
                 report(Progress::Failed(error));
                 std::thread::sleep(RETRY_DELAY);

@@ -26,6 +26,7 @@ use slab::Slab;
 use socket2::Socket;
 use twinvol_admin::report::latency::{Operation, Requests};
 use twinvol_host::log::Throttle;
+use twinvol_host::system::apart::Apart;
 use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
 use twinvol_mirror::{
     ClientId, Denial, Event, Export, Manner, Node, Reply, RequestError, RequestId,
@@ -101,6 +102,7 @@ impl Clients {
         listener: Socket,
         tls: Option<tls::Certificates>,
         registry: &Registry,
+        apart: &Apart,
         waker: Arc<Waker>,
     ) -> io::Result<Clients> {
         Ok(Clients {
@@ -114,7 +116,7 @@ impl Clients {
             news: Vec::new(),
             openings: Vec::new(),
             moves: Moves::default(),
-            names: Names::new(waker)?,
+            names: Names::new(apart, waker),
             departures: Departures::default(),
             refusals: Refusals::default(),
             quota: Quota::default(),

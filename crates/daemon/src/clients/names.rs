@@ -22,16 +22,18 @@ use aws_lc_rs::digest::{SHA256, digest};
 use mio::Waker;
 use rustix::process::Pid;
 use socket2::Socket;
+use twinvol_host::system::apart::Apart;
 use twinvol_host::system::net::Stream;
+use twinvol_host::system::on_call::OnCall;
 use twinvol_host::system::process::{self, Process, TcpEnd, UnixPeer};
-use twinvol_host::system::queue::{self, Producer};
 use twinvol_mirror::{Client, ClientId, Likeness, Manner, Program};
 
 use super::MAX_CLIENTS;
 
 pub(super) struct Names {
     machine: Arc<Machine>,
-    searches: Producer<Search>,
+    /// Each holds the `machine`, which so counts them.
+    searches: OnCall<(Arc<Machine>, Search)>,
     found: Receiver<(Connection, Client)>,
 }
 
@@ -55,19 +57,16 @@ struct Machine {
 }
 
 impl Names {
-    pub(super) fn new(waker: Arc<Waker>) -> io::Result<Names> {
+    pub(super) fn new(apart: &Apart, waker: Arc<Waker>) -> Names {
         let machine =
             Arc::new(Machine { boot_id: process::boot_id(), users: process::user_names() });
-        let ((searches, asked), (results, found)) = (queue::bounded(MAX_CLIENTS), mpsc::channel());
-        let names = Names { machine: machine.clone(), searches, found };
-        std::thread::Builder::new().name("names".into()).spawn(move || {
-            let mut last_pid = None;
-            for search in asked {
+        let ((results, found), mut last_pid) = (mpsc::channel(), None);
+        let searches =
+            OnCall::new(apart, "names", move |(machine, search): (Arc<Machine>, _), _| {
                 let _the_loop_has_ended = results.send(machine.search(search, &mut last_pid));
                 let _ = waker.wake();
-            }
-        })?;
-        Ok(names)
+            });
+        Names { machine, searches, found }
     }
 
     /// `None`: that takes a search, whose result comes from [`Self::next_found`].
@@ -88,8 +87,12 @@ impl Names {
             return Ok(Some(address));
         }
         // Calling it by its address instead would let a fenced process write.
-        let queued = self.searches.try_send(Search { connection, theirs, ours, address, manner });
-        queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
+        if Arc::strong_count(&self.machine) > MAX_CLIENTS + 1 {
+            return Err(io::Error::other("too many are connecting at once"));
+        }
+        let search = Search { connection, theirs, ours, address, manner };
+        self.searches.send((self.machine.clone(), search));
+        Ok(None)
     }
 
     pub(super) fn next_found(&self) -> Option<(Connection, Client)> {

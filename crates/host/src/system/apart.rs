@@ -21,7 +21,7 @@ type Order = (&'static str, Box<dyn FnOnce() + Send>);
 
 /// Starts such threads.
 #[derive(Clone)]
-pub struct Apart(mpsc::Sender<Order>);
+pub struct Apart(pub(super) mpsc::Sender<Order>);
 
 /// What such a thread will return.
 #[must_use]

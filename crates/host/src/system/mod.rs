@@ -6,6 +6,7 @@ pub mod lifeline;
 pub mod memory;
 pub mod net;
 pub mod news;
+pub mod on_call;
 pub mod priority;
 pub mod process;
 pub mod queue;
