@@ -233,6 +233,7 @@ pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
         [storm.unchecked.clone(), examples, splits, waits].concat().join("\n"),
     )?;
     fs::write(out.join("pairs.csv"), figures::pairs_csv(&storm))?;
+    fs::write(out.join("stalls.csv"), stalls::csv(&storm))?;
     fs::write(out.join("storm.svg"), plot::over_time(&storm).to_string())?;
     eprintln!("The report, the plot and a line for each pair are in {}.", out.display());
     print!("{text}");

@@ -127,6 +127,15 @@ pub(super) fn long_waits(storm: &Storm, limit: f64) -> Vec<String> {
     waits.0.into_iter().rev().filter(|(wait, _)| *wait > limit).map(|(_, line)| line).collect()
 }
 
+/// Of the pairs that were not cut, and split.
+pub(super) fn csv(storm: &Storm) -> String {
+    let pairs = storm.pairs.iter().filter(|pair| pair.most(|it| it.partings.len() as f64) > 0.0);
+    let line = |(node, it): (String, Stall)| {
+        format!("{node},{},{:.3},{:.0}\n", it.probe.name(), it.span.start, it.seconds() * 1e3)
+    };
+    "node,probe,from_s,ms\n".to_owned() + &String::from_iter(pairs.flat_map(Pair::stalls).map(line))
+}
+
 pub(super) fn summary(storm: &Storm) -> String {
     let row = |name: String, of: &dyn Fn(&Testimony) -> f64, show: fn(f64) -> String| {
         let each = Spread::of_nodes(storm.nodes(), |it| of(&it.testimony));
