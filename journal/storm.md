@@ -79,6 +79,8 @@ On one machine all nodes share a scheduler and a disk, and their link is a virtu
 Twenty machines show whether the storm itself works there, and whatever happens to every pair. The rare splits, and the first question, need
 the full 500 pairs, once.
 
+The first rehearsal left three splits that no probe explained. A second asks what TCP and the node's own thread were doing at such moments.
+
 ## Can it fail?
 
 Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,
