@@ -30,6 +30,38 @@ impl Node {
         }
     }
 
+    /// Whether one is due. In an idle pair it goes early if the peer has woken this node anyway, and a
+    /// node that woke by itself is a little sooner next time. So one comes to call, and the other to answer.
+    pub(super) fn take_heartbeat(&mut self) -> bool {
+        let (now, period) = (self.parts.out.now, self.periods().heartbeat());
+        if !self.is_quiet() {
+            self.memory.busy_at = now;
+        }
+        let (early, next) = match self.pair_is_idle() {
+            false => (Duration::ZERO, period),
+            true if self.timers.last_heard == now => (period / 2, period),
+            true => (Duration::ZERO, period - period / 32),
+        };
+        let is_due = now + early >= self.timers.next_heartbeat;
+        if is_due {
+            self.timers.next_heartbeat = now + next;
+        }
+        is_due
+    }
+
+    /// Then nothing waits for the end of the lease that this node has granted.
+    pub(super) fn pair_is_idle(&self) -> bool {
+        self.is_quiet() && self.parts.out.now >= self.memory.busy_at + self.periods().quiet()
+    }
+
+    fn is_quiet(&self) -> bool {
+        let is_quiet =
+            |it: &Session| !it.clients_are_writing(self.parts.out.now) && it.volumes_are_level();
+        self.phase.session().is_some_and(is_quiet)
+            && self.memory.write_waits_since.is_none()
+            && self.parts.reads.is_idle()
+    }
+
     /// In a session. While all is well, both messages go with the heartbeat and wake nobody.
     pub(super) fn renew_leases(&mut self, heartbeat_is_due: bool) {
         let (needs_lease, length) = (self.needs_lease(), self.periods().lease());
