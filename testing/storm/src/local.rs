@@ -154,7 +154,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
         outcome.figures.firewall_late_seconds = late?;
     }
     let testimonies = testimonies.into_iter().collect::<Result<Vec<_>>>()?;
-    outcomes.iter_mut().for_each(|it| it.figures.testimony = testimonies[it.side].clone());
+    outcomes.iter_mut().for_each(|it| it.figures.hear(testimonies[it.side].clone()));
     outcomes.iter().try_for_each(|outcome| outcome.save(&results))?;
     report::publish(&outcomes, &args.out)
 }

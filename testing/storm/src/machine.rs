@@ -130,7 +130,8 @@ fn take_part(plan: &Plan, pair: u16, side: Side, site: Site, clock: Clock) -> Re
     let firewall =
         role.is_cut.then(|| Firewall::new(None, [(site.link_port, role)])).transpose()?;
     let scratch = site.dir.parent().context("the node's directory has no parent")?;
-    let witness = Witness::new(&site.peer_host, site.side_channel_port, scratch)?;
+    let mut witness = Witness::new(&site.peer_host, site.side_channel_port, scratch)?;
+    witness.sees_one_link = firewall.is_none();
     let room = Room::set_up(plan, pair, side, site, clock)?;
     let timeline = &plan.timeline();
     println!("ready {:.0} s early; the read-back begins at {:.0} s", -clock.now(), timeline.end);
@@ -141,7 +142,7 @@ fn take_part(plan: &Plan, pair: u16, side: Side, site: Site, clock: Clock) -> Re
         match (cutting.map_or(Ok(0.0), join), join(watching)) {
             (Ok(late), Ok(testimony)) => {
                 outcome.figures.firewall_late_seconds = late;
-                outcome.figures.testimony = testimony;
+                outcome.figures.hear(testimony);
             }
             (Err(error), _) | (_, Err(error)) => outcome.trouble = Some(format!("{error:#}")),
         }

@@ -173,6 +173,12 @@ pub(crate) struct MachineUse {
     pub memory_mib: u64,
 }
 
+impl Figures {
+    pub(crate) fn hear(&mut self, testimony: Testimony) {
+        self.testimony = testimony.about(self.partings.iter().map(|it| it.span.start));
+    }
+}
+
 impl Outcome {
     pub(crate) fn new(plan: &Plan, pair: u16, side: Side) -> Outcome {
         let (breaches, figures) = Default::default();

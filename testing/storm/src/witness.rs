@@ -22,8 +22,10 @@ const PACKET_PAUSE: Duration = Duration::from_millis(10);
 const SYNC_PAUSE: Duration = Duration::from_millis(50);
 /// Half of a node's shortest patience.
 const LEAST_STALL_SECONDS: f64 = 0.015;
-/// Of each probe. The longest are kept.
-const MAX_STALLS: usize = 400;
+/// Of each probe.
+const LONGEST_KEPT: usize = 200;
+/// The two nodes learn of a split within this time of each other.
+const NEAR_SECONDS: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Probe {
@@ -35,6 +37,8 @@ pub(crate) enum Probe {
     Silence,
     /// A packet went to the other machine, and word of it came back.
     RoundTrip,
+    /// The kernel had sent data by TCP, and got no acknowledgement. A network may hold up one flow alone.
+    Unacknowledged,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,12 +68,14 @@ struct Packet {
 pub(crate) struct Witness {
     socket: UdpSocket,
     file: File,
+    /// The link of a pair that is never cut is the only user of TCP on this machine.
+    pub sees_one_link: bool,
     way_here: Mutex<Option<f64>>,
 }
 
 impl Probe {
-    pub(crate) const ALL: [Probe; 4] =
-        [Probe::Scheduler, Probe::Disk, Probe::Silence, Probe::RoundTrip];
+    pub(crate) const ALL: [Probe; 5] =
+        [Probe::Scheduler, Probe::Disk, Probe::Silence, Probe::RoundTrip, Probe::Unacknowledged];
 
     pub(crate) fn name(self) -> &'static str {
         match self {
@@ -77,6 +83,7 @@ impl Probe {
             Probe::Disk => "disk",
             Probe::Silence => "silence",
             Probe::RoundTrip => "round trip",
+            Probe::Unacknowledged => "unacknowledged TCP",
         }
     }
 
@@ -91,6 +98,49 @@ impl Stall {
     }
 }
 
+impl Testimony {
+    /// Keeps the longest stalls, and those that came just before one of the `moments`.
+    pub(crate) fn about(mut self, moments: impl Iterator<Item = f64> + Clone) -> Testimony {
+        let mut seen = [0; Probe::ALL.len()];
+        self.stalls.retain(|Stall { probe, span }| {
+            seen[*probe as usize] += 1;
+            seen[*probe as usize] <= LONGEST_KEPT
+                || moments.clone().any(|it| (span.start..span.end + NEAR_SECONDS).contains(&it))
+        });
+        self
+    }
+}
+
+/// Follows the machine's counts of TCP packets, so it means something only where one link has them all.
+#[derive(Default)]
+struct Acknowledgements {
+    /// Sent, and delivered.
+    counts: [u64; 2],
+    awaited_since: Option<f64>,
+}
+
+impl Acknowledgements {
+    fn read_counts() -> Option<[u64; 2]> {
+        let text = std::fs::read_to_string("/proc/net/netstat").ok()?;
+        let (names, values) = text.split_once('\n')?;
+        let count = |name| {
+            names.split(' ').zip(values.split_whitespace()).find(|it| it.0 == name)?.1.parse().ok()
+        };
+        Some([count("TCPOrigDataSent")?, count("TCPDelivered")?])
+    }
+
+    fn note(&mut self, now: f64, counts @ [sent, delivered]: [u64; 2]) -> Option<Stall> {
+        let [was_sent, was_delivered] = std::mem::replace(&mut self.counts, counts);
+        // Whatever has changed did so between two looks.
+        let then = now - PACKET_PAUSE.as_secs_f64() / 2.0;
+        if delivered == was_delivered {
+            self.awaited_since = self.awaited_since.or((sent > was_sent).then_some(then));
+            return None;
+        }
+        Probe::Unacknowledged.took(self.awaited_since.take()?..then)
+    }
+}
+
 impl Witness {
     /// Its packets use the UDP `port` on both machines, and its syncs a nameless file in `dir`.
     pub(crate) fn new(peer_host: &str, port: u16, dir: &Path) -> Result<Witness> {
@@ -98,7 +148,8 @@ impl Witness {
             .with_context(|| format!("cannot use UDP port {port}"))?;
         socket.connect((peer_host, port)).with_context(|| format!("cannot reach {peer_host}"))?;
         socket.set_read_timeout(Some(Duration::from_secs(1)))?;
-        Ok(Witness { socket, file: tempfile::tempfile_in(dir)?, way_here: Mutex::new(None) })
+        let file = tempfile::tempfile_in(dir)?;
+        Ok(Witness { socket, file, sees_one_link: false, way_here: Mutex::new(None) })
     }
 
     pub(crate) fn watch(&self, clock: Clock, span: &Range<f64>) -> Result<Testimony> {
@@ -110,20 +161,18 @@ impl Witness {
         });
         testimony.stalls.extend(scheduler.into_iter().chain(disk?));
         testimony.stalls.sort_by(|one, other| other.seconds().total_cmp(&one.seconds()));
-        let mut kept = [0; Probe::ALL.len()];
-        testimony.stalls.retain(|stall| {
-            kept[stall.probe as usize] += 1;
-            kept[stall.probe as usize] <= MAX_STALLS
-        });
         Ok(testimony)
     }
 
     fn send(&self, clock: Clock, end: f64) -> Vec<Stall> {
         let (mut stalls, mut due) = (Vec::new(), clock.now());
+        let mut acknowledgements = Acknowledgements::default();
         for number in (0..).take_while(|_| clock.now() < end) {
             let way_there = *self.way_here.lock().unwrap_or_else(PoisonError::into_inner);
             let sent = clock.now();
             stalls.extend(Probe::Scheduler.took(due..sent));
+            let counts = self.sees_one_link.then(Acknowledgements::read_counts).flatten();
+            stalls.extend(counts.and_then(|counts| acknowledgements.note(sent, counts)));
             let packet = postcard::to_stdvec(&Packet { number, sent, way_there });
             let _the_peer_counts_it_as_lost = self.socket.send(&packet.unwrap_or_default());
             due = sent + PACKET_PAUSE.as_secs_f64();

@@ -15,7 +15,8 @@ pub(super) struct Split {
 
 /// How long a node waits by default, and what may hold it up.
 type Patience = (f64, &'static [Probe]);
-const FOR_LINK: Patience = (0.03, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip]);
+const FOR_LINK: Patience =
+    (0.03, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip, Probe::Unacknowledged]);
 const FOR_PEER: Patience = (0.25, &Probe::ALL);
 
 /// The longest comes first. A link that loses packets counts as too slow as well.
