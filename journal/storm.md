@@ -80,6 +80,7 @@ Twenty machines show whether the storm itself works there, and whatever happens 
 the full 500 pairs, once.
 
 The first rehearsal left three splits that no probe explained. A second asks what TCP and the node's own thread were doing at such moments.
+A third asks whether the new probe explains those, and whether the mended pacer spares a busy pair.
 
 ## Can it fail?
 
