@@ -81,6 +81,7 @@ the full 500 pairs, once.
 
 The first rehearsal left three splits that no probe explained. A second asks what TCP and the node's own thread were doing at such moments.
 A third asks whether the new probe explains those, and whether the mended pacer spares a busy pair.
+Their records were lost. A fourth, also on 20 machines, asks the same, and whether the results of 1,000 machines will be small enough to collect.
 
 ## Can it fail?
 
