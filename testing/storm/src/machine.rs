@@ -131,7 +131,7 @@ fn take_part(plan: &Plan, pair: u16, side: Side, site: Site, clock: Clock) -> Re
         role.is_cut.then(|| Firewall::new(None, [(site.link_port, role)])).transpose()?;
     let scratch = site.dir.parent().context("the node's directory has no parent")?;
     let mut witness = Witness::new(&site.peer_host, site.side_channel_port, scratch)?;
-    witness.sees_one_link = firewall.is_none();
+    witness.link_port = firewall.is_none().then_some(site.link_port);
     let room = Room::set_up(plan, pair, side, site, clock)?;
     let timeline = &plan.timeline();
     println!("ready {:.0} s early; the read-back begins at {:.0} s", -clock.now(), timeline.end);

@@ -5,6 +5,7 @@
 //! others. [`local`] runs all rooms on one machine, and [`machine`] runs one. On each machine a
 //! [`witness`] records the stalls that are not the nodes' doing.
 
+mod acknowledgements;
 mod clock;
 mod firewall;
 mod histogram;

@@ -104,6 +104,8 @@ pub(crate) struct Figures {
     pub was_diverged: bool,
     /// From the last heal; `None` if the pair was not level when the load's last idle spell ended.
     pub level_seconds: Option<f64>,
+    /// The same until it was first level, since a stall may split it again.
+    pub first_level_seconds: Option<f64>,
     pub firewall_late_seconds: f64,
 
     /// As in [`Timeline::idle`](crate::plan::Timeline::idle).
@@ -144,6 +146,8 @@ pub(crate) struct Tally {
 pub(crate) struct Cost {
     pub cores: f64,
     pub rss_bytes: u64,
+    /// Without the program, which all nodes share.
+    pub own_bytes: u64,
     /// With the kernel's io_uring workers.
     pub threads: u64,
 }

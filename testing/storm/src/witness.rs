@@ -16,6 +16,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use twinvol_rig::join;
 
+use crate::acknowledgements::Acknowledgements;
 use crate::clock::Clock;
 
 const PACKET_PAUSE: Duration = Duration::from_millis(10);
@@ -68,8 +69,8 @@ struct Packet {
 pub(crate) struct Witness {
     socket: UdpSocket,
     file: File,
-    /// The link of a pair that is never cut is the only user of TCP on this machine.
-    pub sees_one_link: bool,
+    /// Of a link that is never cut.
+    pub link_port: Option<u16>,
     way_here: Mutex<Option<f64>>,
 }
 
@@ -111,36 +112,6 @@ impl Testimony {
     }
 }
 
-/// Follows the machine's counts of TCP packets, so it means something only where one link has them all.
-#[derive(Default)]
-struct Acknowledgements {
-    /// Sent, and delivered.
-    counts: [u64; 2],
-    awaited_since: Option<f64>,
-}
-
-impl Acknowledgements {
-    fn read_counts() -> Option<[u64; 2]> {
-        let text = std::fs::read_to_string("/proc/net/netstat").ok()?;
-        let (names, values) = text.split_once('\n')?;
-        let count = |name| {
-            names.split(' ').zip(values.split_whitespace()).find(|it| it.0 == name)?.1.parse().ok()
-        };
-        Some([count("TCPOrigDataSent")?, count("TCPDelivered")?])
-    }
-
-    fn note(&mut self, now: f64, counts @ [sent, delivered]: [u64; 2]) -> Option<Stall> {
-        let [was_sent, was_delivered] = std::mem::replace(&mut self.counts, counts);
-        // Whatever has changed did so between two looks.
-        let then = now - PACKET_PAUSE.as_secs_f64() / 2.0;
-        if delivered == was_delivered {
-            self.awaited_since = self.awaited_since.or((sent > was_sent).then_some(then));
-            return None;
-        }
-        Probe::Unacknowledged.took(self.awaited_since.take()?..then)
-    }
-}
-
 impl Witness {
     /// Its packets use the UDP `port` on both machines, and its syncs a nameless file in `dir`.
     pub(crate) fn new(peer_host: &str, port: u16, dir: &Path) -> Result<Witness> {
@@ -149,7 +120,7 @@ impl Witness {
         socket.connect((peer_host, port)).with_context(|| format!("cannot reach {peer_host}"))?;
         socket.set_read_timeout(Some(Duration::from_secs(1)))?;
         let file = tempfile::tempfile_in(dir)?;
-        Ok(Witness { socket, file, sees_one_link: false, way_here: Mutex::new(None) })
+        Ok(Witness { socket, file, link_port: None, way_here: Mutex::new(None) })
     }
 
     pub(crate) fn watch(&self, clock: Clock, span: &Range<f64>) -> Result<Testimony> {
@@ -159,26 +130,29 @@ impl Witness {
             let syncing = scope.spawn(|| self.sync(clock, span.end));
             (self.receive(clock, span.end), join(sending), join(syncing))
         });
-        testimony.stalls.extend(scheduler.into_iter().chain(disk?));
+        testimony.stalls.extend(scheduler?.into_iter().chain(disk?));
         testimony.stalls.sort_by(|one, other| other.seconds().total_cmp(&one.seconds()));
         Ok(testimony)
     }
 
-    fn send(&self, clock: Clock, end: f64) -> Vec<Stall> {
+    fn send(&self, clock: Clock, end: f64) -> Result<Vec<Stall>> {
         let (mut stalls, mut due) = (Vec::new(), clock.now());
-        let mut acknowledgements = Acknowledgements::default();
+        let mut acknowledgements = self.link_port.map(Acknowledgements::new).transpose()?;
         for number in (0..).take_while(|_| clock.now() < end) {
             let way_there = *self.way_here.lock().unwrap_or_else(PoisonError::into_inner);
             let sent = clock.now();
             stalls.extend(Probe::Scheduler.took(due..sent));
-            let counts = self.sees_one_link.then(Acknowledgements::read_counts).flatten();
-            stalls.extend(counts.and_then(|counts| acknowledgements.note(sent, counts)));
+            // It began and ended between two looks.
+            let half = PACKET_PAUSE.as_secs_f64() / 2.0;
+            if let Some(span) = acknowledgements.as_mut().and_then(|it| it.look(sent)) {
+                stalls.extend(Probe::Unacknowledged.took(span.start - half..span.end + half));
+            }
             let packet = postcard::to_stdvec(&Packet { number, sent, way_there });
             let _the_peer_counts_it_as_lost = self.socket.send(&packet.unwrap_or_default());
             due = sent + PACKET_PAUSE.as_secs_f64();
             clock.sleep_until(due);
         }
-        stalls
+        Ok(stalls)
     }
 
     fn receive(&self, clock: Clock, end: f64) -> Testimony {

@@ -93,7 +93,10 @@ fn kinds(storm: &Storm) -> String {
             pairs.len().to_string(),
             cell(&each(|pair| pair.latency(|it| &it.all).percentile(99)), duration),
             cell(&each(|pair| pair.most(|it| it.all.max_seconds())), duration),
-            cell(&each(|pair| pair.level_seconds()), duration),
+            cell(
+                &each(|pair| if pair.role.is_cut { pair.first_level_seconds() } else { f64::NAN }),
+                duration,
+            ),
         ]
     };
     let head = ["Kind of pair: median (worst)", "pairs", "p99 of all", "slowest write", "level"];
@@ -142,12 +145,13 @@ fn idle(storm: &Storm) -> String {
         [
             name.to_owned(),
             cell(&each(|it| it.rss_bytes as f64), mib),
+            cell(&each(|it| it.own_bytes as f64), mib),
             cell(&each(|it| it.cores), |cores| format!("{:.2}%", cores * 100.0)),
             cell(&each(|it| it.threads as f64), |threads| threads.to_string()),
         ]
     };
     let spells = ["new, connected", "new, peer unreachable", "after the storm"];
-    let head = ["Idle node: median (most)", "memory", "of a core", "threads"];
+    let head = ["Idle node: median (most)", "memory", "its own", "of a core", "threads"];
     table(head, spells.into_iter().enumerate().map(row))
 }
 
@@ -190,7 +194,7 @@ fn machines(storm: &Storm) -> String {
 
 pub(super) fn pairs_csv(storm: &Storm) -> String {
     let head = "pair,cut,writers,offered_per_s,taken_per_s,calm_p50_ms,calm_p99_ms,resync_writes,\
-        resync_p50_ms,resync_p99_ms,slowest_ms,slowest_due_s,splits,resync_s,level_s,kills,\
+        resync_p50_ms,resync_p99_ms,all_p99_ms,slowest_ms,slowest_due_s,splits,resync_s,first_level_s,level_s,kills,\
         a_node_rss_mib,a_machine_cpu_percent,a_machine_mib,\
         b_node_rss_mib,b_machine_cpu_percent,b_machine_mib\n";
     let line = |pair: &Pair| {
@@ -208,10 +212,12 @@ pub(super) fn pairs_csv(storm: &Storm) -> String {
             resyncing.count() as f64,
             resyncing.percentile(50) * 1e3,
             resyncing.percentile(99) * 1e3,
+            pair.latency(|it| &it.all).percentile(99) * 1e3,
             slower.all.max_seconds() * 1e3,
             slower.slowest_at,
             pair.most(|it| it.tally.splits as f64),
             pair.most(|it| it.tally.resync_seconds),
+            pair.first_level_seconds(),
             pair.level_seconds(),
             (a.kills + b.kills) as f64,
         ];

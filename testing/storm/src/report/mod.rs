@@ -49,6 +49,10 @@ impl Pair<'_> {
         self.most(|figures| figures.level_seconds.unwrap_or(f64::INFINITY))
     }
 
+    fn first_level_seconds(&self) -> f64 {
+        self.most(|it| it.first_level_seconds.or(it.level_seconds).unwrap_or(f64::INFINITY))
+    }
+
     fn writes_per_second(&self, timeline: &Timeline) -> f64 {
         let writes: u64 = self.nodes.iter().map(|node| node.figures.writes_in_time).sum();
         writes as f64 / (timeline.load.end - timeline.load.start)

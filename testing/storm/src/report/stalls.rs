@@ -81,6 +81,15 @@ impl Pair<'_> {
         }
     }
 
+    /// Of all the moments in `span`. On machines that always stall, an explanation means nothing.
+    fn share_explained(&self, span: &Range<f64>) -> f64 {
+        const MOMENTS: u32 = 2000;
+        let (stalls, step) = (self.stalls(), (span.end - span.start) / f64::from(MOMENTS));
+        let moments = (0..MOMENTS).map(|it| span.start + step * f64::from(it));
+        let is_explained = |&at: &f64| explains(stalls.iter().map(|it| &it.1), at, Cause::TooSlow);
+        moments.filter(is_explained).count() as f64 / f64::from(MOMENTS)
+    }
+
     /// Both nodes log a split, and it is the one that left first that had a reason.
     fn splits(&self) -> Vec<Split> {
         let mut partings = Vec::new();
@@ -156,6 +165,10 @@ pub(super) fn summary(storm: &Storm) -> String {
         rows.push(row(format!("{}: stalls over 30 ms", probe.name()), &over, count));
         rows.push(row(format!("{}: the longest", probe.name()), &longest, duration));
     }
+    let uncut = storm.pairs.iter().filter(|pair| !pair.role.is_cut);
+    let chance = Spread::of_pairs(uncut, |pair| pair.share_explained(&storm.timeline.load));
+    let [median, most] = [chance.median(), chance.max()].map(|it| format!("{:.1}%", it * 100.0));
+    rows.push(["moments at which a split would be explained".into(), median, most]);
     table(["The machines' own probes", "median machine", "worst"], rows)
 }
 

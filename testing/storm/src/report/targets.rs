@@ -148,6 +148,7 @@ fn speeds(storm: &Storm) -> Vec<Target> {
     let waits = Spread::of_pairs(&storm.pairs, |pair| pair.most(|it| it.all.max_seconds()));
 
     let resynced = storm.pairs.iter().filter(|pair| pair.role.is_cut && !pair.role.both_write());
+    let first = Spread::of_pairs(resynced.clone(), |pair| pair.first_level_seconds());
     let level = Spread::of_pairs(resynced, |pair| pair.level_seconds());
 
     let shortfall = |taken: f64, offered: f64| (1.0 - taken / offered).max(0.0);
@@ -158,7 +159,8 @@ fn speeds(storm: &Storm) -> Vec<Target> {
     vec![
         at_most("p99 in resyncs is at most 2x that before", 2.0, whole_slowdown, &slowdown, times),
         at_most("No write waits over 1.5 s", 1.5, waits.max(), &waits, duration),
-        at_most("Level within 30 s of the last flap", 30.0, level.max(), &level, duration),
+        at_most("Level within 30 s of the last flap", 30.0, first.max(), &first, duration),
+        at_most("Level for good within those 30 s", 30.0, level.max(), &level, duration),
         at_most(
             "Throughput is within 10% of the rate offered",
             0.1,

@@ -145,6 +145,8 @@ impl Room {
         });
         let summary = story::summarise(&story.events, &timeline.load);
         self.measure(&record, &summary, &mut outcome.figures);
+        outcome.figures.first_level_seconds =
+            story.level_from(timeline.storm.end).map(|at| at - timeline.storm.end);
         outcome.breaches.absorb(std::mem::take(&mut record.breaches));
         self.judge(&record, &story, outcome);
         watched?;

@@ -104,6 +104,11 @@ impl Story {
         events.rfind(|event| !matches!(event, Event::Sending(_)))
     }
 
+    /// When it next became level.
+    pub(super) fn level_from(&self, start: f64) -> Option<f64> {
+        self.events.iter().find(|it| it.0 >= start && it.1 == Event::Level).map(|it| it.0)
+    }
+
     pub(super) fn first(&self, wanted: Event) -> Option<f64> {
         self.events.iter().find(|(_, event)| *event == wanted).map(|&(time, _)| time)
     }

@@ -18,6 +18,7 @@ pub(super) struct Reading {
     /// From the process's own clock: ticks are too coarse for an idle node.
     cpu: Duration,
     pub rss_bytes: u64,
+    own_bytes: u64,
     threads: u64,
 }
 
@@ -35,7 +36,8 @@ impl Reading {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let cpu = ClockId::pid_cpu_clock_id(Pid::from_raw(pid.cast_signed())).ok()?.now().ok()?;
         let (rss_kib, threads) = (field(&status, "VmRSS:")?, field(&status, "Threads:")?);
-        Some(Reading { pid, at, cpu: cpu.into(), rss_bytes: rss_kib << 10, threads })
+        let own_bytes = field(&status, "RssAnon:")? << 10;
+        Some(Reading { pid, at, cpu: cpu.into(), rss_bytes: rss_kib << 10, own_bytes, threads })
     }
 
     pub(super) fn cpu_seconds_since(&self, earlier: Option<Reading>) -> f64 {
@@ -45,7 +47,7 @@ impl Reading {
 
     pub(super) fn cost_since(&self, earlier: Reading) -> Cost {
         let cores = self.cpu_seconds_since(Some(earlier)) / (self.at - earlier.at);
-        Cost { cores, rss_bytes: self.rss_bytes, threads: self.threads }
+        Cost { cores, rss_bytes: self.rss_bytes, own_bytes: self.own_bytes, threads: self.threads }
     }
 }
 
