@@ -149,6 +149,12 @@ impl Candidate {
         now >= self.began + packets::STALL && self.stream.socket().peer_addr().is_ok()
     }
 
+    /// In a cut there are always several of these, and they cost neither keys nor calls to the kernel.
+    pub(super) fn is_unanswered(&self, now: Duration) -> bool {
+        let has_news = self.stream.is_writable() || self.stream.is_readable();
+        self.stream.tls().is_none() && !has_news && now < self.expires
+    }
+
     /// One that `stands_back` is not chosen by this end.
     pub(super) fn advance(
         &mut self,
@@ -160,6 +166,12 @@ impl Candidate {
     ) -> io::Result<Option<Choice>> {
         if now >= self.expires {
             return Err(ErrorKind::TimedOut.into());
+        }
+        if self.stream.tls().is_none() {
+            self.stream.start_tls(match self.origin {
+                Origin::Dialled => credentials.dial()?,
+                Origin::PeerAddress | Origin::Elsewhere => credentials.answer()?,
+            });
         }
         // A second read finds out if the other side has given up since it sent this.
         for _ in 0..2 {

@@ -164,6 +164,10 @@ impl Rendezvous {
                 self.candidates.remove(index).stream.reset();
                 continue;
             }
+            if candidate.is_unanswered(now) {
+                index += 1;
+                continue;
+            }
             let stands_back = self.stands_back(now, candidate);
             let (own_key, link) = (self.credentials.own_key(), live.map(|it| (it.name, it.layout)));
             let stance = Stance { own_key, addresses: self.routes.len(), wish, link };
@@ -287,11 +291,7 @@ impl Rendezvous {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         let token = Token(self.next_token);
         self.next_token += 1;
-        let mut stream = Stream::new(socket, registry, token)?;
-        stream.start_tls(match origin {
-            Origin::Dialled => self.credentials.dial()?,
-            Origin::PeerAddress | Origin::Elsewhere => self.credentials.answer()?,
-        });
+        let stream = Stream::new(socket, registry, token)?;
         let lifetime = now..now + self.lifetime;
         self.candidates.push(Candidate::new(lifetime, (token, stream), address, origin, path));
         Ok(())
