@@ -106,3 +106,41 @@ map, so it passes 1 s at about 20 million blocks. The simulator passed 100,000 s
 
 The patient interval was shortened to 200 to 700 ms, since the wait counts towards the time to level; the table above is for 400 to 1,200.
 Why starting a command delays a busy pair's syncs is in [resync-pacing.md](resync-pacing.md): a probe here was drowned by the neighbours.
+
+## CPU and threads, on the second design
+
+**Problem.** 310 pairs took 83% of 32 cores, at 1,640 µs a write. An idle node took 0.43% of a core, and had 13 or 14 threads.
+The targets are 25%, 0.1% and 6.
+
+**It is the waking that costs.** The profile is flat: no function of the product has over 2.6%. A turn of the event loop that does nothing takes 110 to 350 µs
+after a sleep of 20 ms, and 15 to 50 µs straight after another turn. So the same write costs both nodes 376 µs at 1,000 a second, and 1,400 at 30.
+In a trace of pairs at about 25 writes a second, turns that only a timer had caused took a third to a half of the loop's time:
+
+- the memo's trailing save, 20 ms after a write;
+- the commit that [vouches](vouching.md) for a write, and both superblocks, after 50 ms;
+- each node's own heartbeat;
+- the end of each short lease.
+
+**The floor.** Two bare processes that swap 99 bytes ten times a second (`experiments/quiet-pairs/floor.c`) take 0.04 to 0.05% of a core for the one that answers,
+and 0.09 to 0.12% for the one that calls. So on these virtual machines, 0.1% needs fewer heartbeats. That would shorten the cut that two writers ride out, and was not tried.
+
+Each row is one run of 12 pairs beside 12 without the change, on tmpfs, on a machine with a load of 80 to 110. Equal builds differed by 3%.
+
+| Change | Gain by itself | |
+|---|---|---|
+| Four seldom jobs have a thread only while they have work | 13 threads to 9 | Kept |
+| An idle pair's heartbeats fall into step | Its own figure was lost. With the row above, 0.34% of a core; the 0.43% was on another machine | Kept |
+| A dial costs no keys and no calls to the kernel until it is answered | With the peer unreachable, 0.46% to 0.35% | Kept |
+| Heartbeats fall into step between writes too (`heartbeats-in-step.patch`) | 1,486 µs a write to 1,341 | Dropped. In the simulator, a follower's write took 5.8 crossings of the link where 5.5 are allowed, and a slow but sound pair split |
+| Vouching after 500 ms, on top of that | 1,341 to 1,197 | Dropped. It leaves the last commit ten times as long with only the memo to speak for it |
+| The 787 hottest functions linked side by side | 1,300 to 1,182; idle 0.35% to 0.32% | Dropped. The list of symbols is outdated by each change |
+| The same addresses in every process (`setarch -R`) | 1,300 to 1,163 | Only a probe. It suggests that branch prediction is cold too |
+
+I had expected the order of functions to give far more. But they are 1.8 MB, of which a turn runs scattered lines.
+The three that were dropped might together give a quarter, where the target needs two thirds. That takes a quiet write which wakes one thread
+on each node, once, and so an event loop that waits for its own disk.
+
+The nine threads are the loop, the disk's, two for the memo, the gauge, the control socket's, one for each socket's file, and the one that starts others.
+Each is apart so that a file system which hangs stops nothing else, and together they take 8% of an idle node's time. So they stay.
+
+Of an idle node's 22 MiB, 16 are the program and its libraries, which all nodes share.
