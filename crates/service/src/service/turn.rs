@@ -17,6 +17,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 const FAREWELL: Duration = Duration::from_secs(1);
 const FIRST_RETRIES: Duration = Duration::from_secs(1);
 const LATER_RETRIES: Duration = Duration::from_secs(30);
+/// If a flap cuts a move short, it is asked for again before the old seller has started once more.
+const AFTER_YIELDING: Duration = Duration::from_secs(3);
 const FENCE_RETRY: Duration = Duration::from_secs(10);
 /// Once the service has run for this long on either node, earlier failures are forgotten.
 const STEADY: Duration = Duration::from_secs(600);
@@ -73,6 +75,9 @@ impl Service {
         self.runner = Some(report);
 
         let has_ended = before.may_have_mount() && self.stage() == Stage::Idle;
+        if has_ended && done == Some(Task::Yield) {
+            self.failures.retry_at = now + AFTER_YIELDING;
+        }
         match (done, trouble) {
             (Some(Task::Fence), trouble) => self.fenced(now, trouble),
             (Some(Task::Yield), Some(trouble)) if !has_ended => {

@@ -66,6 +66,26 @@ fn a_move_is_in_both_audit_logs_with_its_operator() {
 }
 
 #[test]
+fn a_seller_that_has_stopped_for_a_move_waits_out_a_flap_but_not_a_cut() {
+    let cut_in_a_move = || {
+        let mut depot = depot();
+        depot.begin_asking(B, Ask::Move("b".into()));
+        depot.until(|it| it.sellers().is_empty());
+        depot.pair.cut_link();
+        assert_nothing_starts(&mut depot, 2);
+        depot
+    };
+    assert_starts(&mut cut_in_a_move(), A, 0..4);
+
+    let mut depot = cut_in_a_move();
+    depot.pair.heal_link();
+    depot.until(|it| it.pair.both_are(State::Connected));
+    depot.run_until(Duration::from_millis(300), |_| false);
+    move_to_b(&mut depot).unwrap();
+    assert_eq!(Vec::from_iter(depot.starts.iter().map(|it| it.0)), [A, B]);
+}
+
+#[test]
 fn a_busy_mount_refuses_a_move_or_a_stop_and_leaves_nothing_behind() {
     let mut depot = depot();
     depot.ailments[A].mount_is_busy = true;
