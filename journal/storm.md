@@ -11,7 +11,7 @@ Resyncs are timed from the nodes' logs. Many last under a second, and polling 62
 often would have been a load of its own. The price is that the drill depends on a dozen log lines; the small
 storm in `make test` fails if it no longer sees splits and resyncs.
 
-## Runs
+## Runs of the first design
 
 All with 310 pairs and 15,170 writes/s, each once, on a 32-core virtual machine that other jobs were using.
 
@@ -51,7 +51,7 @@ Then it ran with all 40 flaps on 20, 100, 120 ([ceiling.md](ceiling.md)) and 400
 
 ## On 400 machines
 
-Requests for 1,000 machines (twice) and 620 were refused. The figures are in [../docs/storm.md](../docs/storm.md).
+Requests for 1,000 machines (twice) and 620 were refused. The figures are in [the record](storm-runs/first-design.md).
 
 - **Eight of the 80 pairs that were never cut split, nine times in all.** No smaller run had shown this. Two of the eight had two
   writers, and so diverged and needed a `resolve`. The splits came at unrelated times, one of them before the first flap, and mostly on machines
@@ -83,11 +83,54 @@ The first rehearsal left three splits that no probe explained. A second asks wha
 A third asks whether the new probe explains those, and whether the mended pacer spares a busy pair.
 Their records were lost. A fourth, also on 20 machines, asks the same, and whether the results of 1,000 machines will be small enough to collect.
 
+[That one](storm-runs/20-machines.md) had 10 flaps, and its one split of an uncut pair was explained. A machine's results came to 19 KB at most. It showed two faults of the storm:
+
+- **The new probe was blind.** It followed the machine's counts of TCP packets, and saw no stall even where the others saw 100 ms. The tunnels there seem to use TCP
+  too. It now asks the kernel about the link's own socket.
+- **"Level after 37.5 s" was a pair that had been level after 3,** and had then split for 60 ms. The report now gives both times, each against the 30 s.
+
+## On 500 machines
+
+1,000 machines were asked for, and 500 were the most to be had. So the one run had 250 pairs, of which 150 were cut, with the defaults of `twinvol-storm machine`.
+[The manual](../docs/storm.md#on-500-machines) has its conditions. Beside [the report](storm-runs/500-machines/report.md) are a line for each pair, for each split without a cut,
+and for each stall of those pairs' machines. It took 181 core-hours.
+
+**No pair seems to notice the others.** The median pair's p99 before the storm was 17.5 ms among 250 pairs, and 18.3 among 10. Uncut pairs at 1,000 writes/s
+had 17.2 ms before the storm, and the same over the whole run. They split 1.0 times a second before it, 0.7 in it, and 0.4 after it.
+
+**The short patience does split sound pairs,** once in 130 s each, which left them alone for 0.04% of the time. The report's 501 splits count by node, and its list of 502 by pair.
+
+| Within 60 ms before a split | Splits |
+|---|---|
+| A machine had stood still | 206 |
+| If not, the probe's packets were held up | 294 |
+| If not, TCP got no acknowledgement | 1 |
+| Nothing | 1 |
+
+The stalls' median was 48 ms, and 489 of them lasted 30 or more. Many lasted about 100 ms, which looks like a host that throttles. The same rule would explain a split
+at 2.8% of all moments (8.9% for the worst pair). That is too low by a little, since only each probe's 200 longest stalls are kept, and those near a split.
+A probe shares its core with the node, so it cannot tell a host that stalls from a core that is full.
+
+The last split is pair 164's, at 35.844 s. Its record has a round trip of 55 ms that begins 1 ms *after* it, and the peer logged the close 36 ms late. Of overlapping round trips
+the probe keeps only the longest, which may have dropped the one that came before. It stays counted as unexplained.
+
+What else it showed, none of which is fixed:
+
+- **A resync on a full core backs its clients up.** Pairs 130 and 70 had p99s of 106 and 482 ms before the storm, and of 1.5 and 1.0 s in resyncs, with no stall to match.
+  They were level in 4 s of the 30 allowed, so the pacer had room to yield. My guess is that the queue stood in front of the node, where the pacer does not see it.
+- **Of the cut pairs at 1,000 writes/s, 48 of 122 had over twice their p99 in resyncs.**
+- **A follower that is the only writer usually leaves one copy of blocks in flight:** 58 of 75 did, and no pair that wrote on its leader. The leader has applied writes
+  that the writer never got back. It happens once, presumably since the writer leads from then on.
+- **Two nodes gained over four generations for each split,** at most 4.27. That one had diverged.
+- **A node took 27% of its core before the storm, where the first design took 9%,** and the median p99 was 17.5 ms against 2.8. These were other hosts, and that design's
+  rehearsals had 16 and 38 ms.
+- **A node is not idle just after its load.** The scrub and the sweep are the likely reasons.
+
 ## Can it fail?
 
 Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,
 `reversed-direction`, `no-copy` and `copy-overwritten`. It missed `stale-resync-block`, whose resyncs there last
 about 10 ms and meet few writes.
 
-The storm kills processes, and cuts no power; `make drill` does that. It does not read on a node that takes no
+The storm does not read on a node that takes no
 writes until the end, and it resolves without `--merge`.
