@@ -46,6 +46,24 @@ The advance alone was a loss there, against my guess. Both together gain nothing
 
 The gain is where the source and the link are the slow parts. 400 MiB from a pipe of 50 MiB/s, over a link of 600 Mbit/s, in memory and on a busy machine, took 14.3, 14.5 and 14.8 s without the advance, and 9.1, 8.7 and 8.6 s with it. That is 0.55 and 0.92 of the source's rate.
 
+## What limits it
+
+From a paced pipe, 1 GiB was on both nodes at these shares of the pipe's rate. The nodes were in memory, on a machine with twice as much work as cores.
+
+| 100 MiB/s | 200 MiB/s | 400 MiB/s | 400, beside a build |
+|---|---|---|---|
+| 0.94, 0.95, 0.95 | 0.90, 0.90, 0.89 | 0.65, 0.68, 0.66 | 0.24, 0.33, 0.39 |
+
+The first node writes 1.01 bytes for each imported one, and the second 1.0 to 1.4. Each event loop spends 0.6 to 0.9 s on a GiB, which caps an import at 1.1 to 1.7 GiB/s.
+
+[Three guesses](../experiments/import-limits.patch) at the rest were tried with 3 GiB, the importing node in memory, and the other on a disk that `dd` wrote at 940 to 1,500 MiB/s:
+
+| As it is | No advance | The import waits for the window | Syncs of 128 MiB | Those two, and a window of 128 MiB |
+|---|---|---|---|---|
+| 383 MiB/s | 425 | 677 | 623 | 658 |
+
+Those are single runs on a disturbed host; a mistake in the script spoilt the repeats. With the nodes' places swapped, it was 435 as it is. None nears 0.8, and none was kept. Waiting would make a restore as slow as the link before sales can begin, and rarer syncs would make a client's commit wait for all that is cached.
+
 ## Choices
 
 - **A short image.** A raw image does not say how long it is. Accepting every short one would pass a broken pipe for a restore. So it needs a file system or a table that fits in it, a device, or `--size`.
@@ -54,3 +72,5 @@ The gain is where the source and the link are the slow parts. 400 MiB from a pip
 - **The peer keeps its own old volume as the copy.** At first it dropped that at its switch, and fetched it again: 1 GiB more for each that differed.
 
 The simulator's oracle knows nothing of imports. They are tested on bare nodes: with a crash or a power loss after each turn, and by random schedules of their own against an exact model, which also have `settle`. Those catch the four planted bugs of the advance and the deposits; one needed a test of its own.
+
+2,000 of those schedules passed. So did 72 imports by real daemons, with a power loss of one node or both at a random moment: 17 left the old volume, and 55 the new.

@@ -33,6 +33,20 @@ Later, with release builds on an idle 32-core EPYC:
 | `export` at 0.8 | With reads of 1 MiB and no copy in the daemon: 1,988, 1,195 and 1,460 MiB/s to the same disk, where `dd` copied at 973, 911 and 1,585. To `/dev/null`, 0.76, 0.86 and 0.98 of `dd`'s reading | Met |
 | 32 cost under 10% | The runs hit their time limit. On a busy machine, skewed: 0.45 of the rate on 512 MiB for 3 s, and 1.21 on 2 GiB for 12 s, with at most 11 MiB more | The rate is not shown |
 
+## The cost of 32
+
+A profile showed the largest cost in `Recent::put`, which counted all steps of a bucket twice for each write, and each recent snapshot adds one. That took 6% of the event loop with 32, and 2.4% with none. It now counts none. The gain by itself is below the noise of these runs. The sweep's look at each version takes about 2% more, and was left.
+
+`twinvol-bench --fresh snapshots --cases cost` then gave these shares of the rate without snapshots:
+
+| Machine | Uniform | Skewed | More memory |
+|---|---|---|---|
+| Idle; 1 GiB, for 5 s, at 56,000 to 69,000 writes a second | 1.04 | 1.01 | 4 MiB |
+| Busy; 512 MiB in memory, for 6 s | Not run | 0.88, 1.27, 1.13 | Up to 3 MiB |
+| Busy, before that change | 0.64, 1.23 | 0.58 | Up to 2 MiB |
+
+Two more runs on the idle machine timed out, while its host withheld the cores. So the target is met in one quiet run, and by the median of three noisy ones. Runs this short sweep little.
+
 ## The planted bugs
 
 150 schedules catch six of the seven. `snapshot-whole-early` escaped those and the snapshots' named tests, since nothing cut the link before a snapshot's last block. A test now does.
