@@ -1,5 +1,5 @@
 //! Taking nodes down without warning: by SIGKILL on a real disk, or by a power loss on the drill's disks,
-//! which are in memory and forget what was not flushed.
+//! which forget what was not flushed.
 
 use std::process::Child;
 
@@ -15,14 +15,17 @@ use crate::setup::{FOREWARNING, Subject};
 pub(crate) struct Power(Option<([Disk; 2], TempDir, Child)>);
 
 impl Power {
-    /// Moves the subject to two disks of that size which can lose it.
+    /// Moves the subject to two disks of that size which can lose it. Their images are where it was.
     pub(crate) fn supply(subject: &mut Subject, bytes: u64) -> Result<Power> {
         let (keeper, mounts) = (make_mounts_private()?, tempfile::tempdir()?);
-        subject.dirs = Side::BOTH.map(|side| mounts.path().join(side.name()));
-        let [a, b] = subject
-            .dirs
-            .each_ref()
-            .map(|it| Disk::with_size(FileSystem::Ext4, it, it.with_extension("img"), bytes));
+        let [a, b] = Side::BOTH.map(|side| {
+            let dir = &mut subject.dirs[side.index()];
+            std::fs::create_dir_all(&dir)?;
+            let image = tempfile::tempfile_in(&dir)?;
+            *dir = mounts.path().join(side.name());
+            let disk = Disk::with_size(FileSystem::Ext4, dir, dir.with_extension("img"), bytes)?;
+            disk.keep_in(image).map(|()| disk)
+        });
         Ok(Power(Some(([a?, b?], mounts, keeper))))
     }
 

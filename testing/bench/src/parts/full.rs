@@ -45,7 +45,7 @@ pub(crate) struct Args {
     /// How many of them get real data. `resync` stores each twice, `diverged` four times
     #[arg(long, default_value_t = 500_000)]
     pub real: u64,
-    /// Take nodes down by power losses, on disks in memory, and not by SIGKILL
+    /// Take nodes down by power losses, on emulated disks, and not by SIGKILL
     #[arg(long)]
     pub power: bool,
     /// Writes a second during the resync

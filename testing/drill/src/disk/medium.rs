@@ -1,6 +1,8 @@
 //! A disk in memory, with a write-back cache that a power loss empties.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use twinvol_load::SECTOR_BYTES;
@@ -39,11 +41,13 @@ pub(super) struct Medium {
     cache: HashMap<usize, Vec<Page>>,
     /// What was safe when the power failed. Later flushes do not reach it.
     after_power_loss: Option<Platter>,
+    /// If there is one, it takes the flushed pages in place of the platter, until the power fails.
+    pub(super) image: Option<File>,
 }
 
 impl Medium {
-    pub(super) fn new(platter: Platter) -> Medium {
-        Medium { platter, ..Medium::default() }
+    pub(super) fn restore(&mut self, platter: Platter) {
+        *self = Medium { platter, image: self.image.take(), ..Medium::default() };
     }
 
     pub(super) fn read(&self, offset: usize, length: usize) -> Vec<u8> {
@@ -56,7 +60,8 @@ impl Medium {
 
     pub(super) fn write(&mut self, offset: usize, mut data: &[u8]) {
         for (index, within) in pieces(offset, data.len()) {
-            let mut page = *self.page(index);
+            let mut page =
+                if within.len() == PAGE_BYTES { [0; PAGE_BYTES] } else { self.page(index) };
             let piece;
             (piece, data) = data.split_at(within.len());
             page[within].copy_from_slice(piece);
@@ -67,9 +72,14 @@ impl Medium {
     pub(super) fn flush(&mut self) {
         // Taken, not drained: draining costs the map's largest size ever, on every flush.
         for (index, mut versions) in std::mem::take(&mut self.cache) {
-            match versions.pop().filter(|page| **page != [0; PAGE_BYTES]) {
-                Some(page) => self.platter.0.insert(index, page),
-                None => self.platter.0.remove(&index),
+            let page = versions.pop().expect("it was written");
+            match &self.image {
+                Some(image) if self.after_power_loss.is_none() => {
+                    image.write_all_at(&*page, (index * PAGE_BYTES) as u64).expect("it has room");
+                    self.platter.0.remove(&index)
+                }
+                None if *page == [0; PAGE_BYTES] => self.platter.0.remove(&index),
+                _ => self.platter.0.insert(index, page),
             };
         }
     }
@@ -83,7 +93,8 @@ impl Medium {
         };
         let mut platter = self.platter.clone();
         for (&index, versions) in &self.cache {
-            let page = Arc::make_mut(platter.0.entry(index).or_insert(Arc::new([0; PAGE_BYTES])));
+            let page =
+                Arc::make_mut(platter.0.entry(index).or_insert(Arc::new(self.flushed(index))));
             // ext4 keeps its superblock here, and no file's data. It rewrites those two sectors in
             // place, and checks them before it reads its journal, so it counts on their not tearing.
             let unit = if index == 0 { PAGE_BYTES } else { unit };
@@ -109,9 +120,21 @@ impl Medium {
         self.after_power_loss.as_ref().unwrap_or(&self.platter).clone()
     }
 
-    fn page(&self, index: usize) -> &[u8; PAGE_BYTES] {
+    fn page(&self, index: usize) -> [u8; PAGE_BYTES] {
         let cached = self.cache.get(&index).and_then(|versions| versions.last());
-        cached.or_else(|| self.platter.0.get(&index)).map_or(&[0; PAGE_BYTES], |page| page)
+        cached.map_or_else(|| self.flushed(index), |page| **page)
+    }
+
+    fn flushed(&self, index: usize) -> [u8; PAGE_BYTES] {
+        let mut page = [0; PAGE_BYTES];
+        match (self.platter.0.get(&index), &self.image) {
+            (Some(kept), _) => page = **kept,
+            (None, Some(image)) => {
+                image.read_exact_at(&mut page, (index * PAGE_BYTES) as u64).expect("it is sound");
+            }
+            (None, None) => {}
+        }
+        page
     }
 }
 

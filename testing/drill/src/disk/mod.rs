@@ -27,7 +27,6 @@ use nix::sched::{CloneFlags, unshare};
 use device::Device;
 pub use device::Health;
 pub use file_system::FileSystem;
-use medium::Medium;
 pub use medium::{Platter, Unflushed};
 
 const DISK_BYTES: u64 = 8 << 30;
@@ -76,6 +75,14 @@ impl Disk {
         run(file_system.mkfs().arg(&disk.file))?;
         disk.mount()?;
         Ok(disk)
+    }
+
+    /// From now on, flushed pages go to this empty file, so the disk can hold more than memory does.
+    /// A backup of it is then good only until the next flush.
+    pub fn keep_in(&self, image: fs::File) -> Result<()> {
+        image.set_len(self.device.with(|drive| drive.bytes))?;
+        self.device.with(|drive| drive.medium.image = Some(image));
+        Ok(())
     }
 
     pub fn set_health(&self, health: Health) {
@@ -197,7 +204,7 @@ impl Disk {
 
     pub fn restore(&self, platter: Platter) -> Result<()> {
         self.unmount()?;
-        self.device.with(|drive| drive.medium = Medium::new(platter));
+        self.device.with(|drive| drive.medium.restore(platter));
         self.mount()
     }
 
