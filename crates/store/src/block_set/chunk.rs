@@ -88,8 +88,8 @@ impl Chunk {
     }
 
     pub(super) fn has_all(&self, range: Range<u32>) -> bool {
-        // A few lookups rule out nearly all, and cost far less than counting.
-        range.clone().take(8).all(|block| self.contains(block))
+        // That rules out nearly all at their first word, and costs far less than counting.
+        (self.base.contains_range(range.clone()) || self.added.range_cardinality(range.clone()) > 0)
             && self.count(range.clone()) == range.len() as u64
     }
 
@@ -146,6 +146,7 @@ impl Chunk {
     pub(super) fn among(&self, blocks: &RoaringBitmap) -> RoaringBitmap {
         let mut found = match self.base_bytes() > blocks.len() * BYTES_PER_LOOKUP {
             true => blocks.iter().filter(|&it| self.base.contains(it)).collect(),
+            false if are_long_lists([&self.base, blocks]) => sift(blocks, &self.base),
             false => &*self.base & blocks,
         };
         if self.is_patched() {
@@ -207,7 +208,9 @@ impl Chunk {
         if self.dwarfs(other) {
             return self.common_with(other).iter().for_each(|block| self.remove(block));
         }
-        let blocks = if other.is_patched() && other.dwarfs(self) {
+        let blocks = if (other.is_patched() && other.dwarfs(self))
+            || are_long_lists([&self.base, &other.base])
+        {
             Cow::Owned(self.common_with(other))
         } else {
             other.whole()
@@ -237,12 +240,18 @@ impl Chunk {
     /// In the form in which it is sent and saved. Runs that have been shot through with holes can outgrow
     /// a plain list. And a long run that has become a bitmap would fill a commit.
     pub(super) fn packed(&self) -> Cow<'_, RoaringBitmap> {
-        const SAMPLES: u64 = 32;
+        const SAMPLES: u32 = 32;
         let mut whole = self.whole();
         let bytes = whole.serialized_size() as u64;
-        let is_in_run = |sample| {
-            let block =
-                u32::try_from(self.len * sample / SAMPLES).ok().and_then(|it| whole.select(it));
+        let first = whole.min().unwrap_or(0) / CHUNK_BLOCKS * CHUNK_BLOCKS;
+        let is_in_run = |sample: u32| {
+            // To find a block by its rank, a bitmap has to count all before it.
+            let block = match bytes >= DENSE_BYTES {
+                true => whole.range(first + sample * (CHUNK_BLOCKS / SAMPLES)..).next(),
+                false => {
+                    u32::try_from(self.len).ok().and_then(|it| whole.select(it * sample / SAMPLES))
+                }
+            };
             block.is_some_and(|it| whole.contains_range(it..it.saturating_add(16)))
         };
         let is_swollen = bytes > (2 * self.len).min(DENSE_BYTES) + SMALL_BYTES / 16;
@@ -312,6 +321,20 @@ impl Chunk {
         let base = (Arc::as_ptr(&self.base).addr(), self.base.serialized_size());
         [base, (std::ptr::from_ref(self).addr(), patch)]
     }
+}
+
+/// Merging two such costs a wrongly guessed branch for every other block.
+fn are_long_lists(both: [&RoaringBitmap; 2]) -> bool {
+    both.iter().all(|it| (SMALL_BYTES..=it.serialized_size() as u64).contains(&(2 * it.len())))
+}
+
+/// Those of `blocks` that `sieve` has too. All lie in one chunk.
+fn sift(blocks: &RoaringBitmap, sieve: &RoaringBitmap) -> RoaringBitmap {
+    let place = |block: u32| ((block % CHUNK_BLOCKS / 8) as usize, 1 << (block % 8));
+    let (mut bits, mut found) = (vec![0_u8; CHUNK_BLOCKS as usize / 8], Vec::new());
+    sieve.iter().map(place).for_each(|(byte, bit)| bits[byte] |= bit);
+    blocks.iter().filter(|&it| bits[place(it).0] & place(it).1 != 0).for_each(|it| found.push(it));
+    RoaringBitmap::from_sorted_iter(found).expect("they were in order")
 }
 
 /// A patch is small, so this does not walk `blocks`.

@@ -55,6 +55,17 @@ fn scattered(rng: &mut fastrand::Rng, blocks: usize) -> Vec<u32> {
     (0..blocks).map(|_| rng.u32(BUSY)).collect()
 }
 
+#[test]
+fn long_lists_are_intersected_and_subtracted_as_plain_sets_are() {
+    let mut rng = fastrand::Rng::with_seed(7);
+    let [a, b] = [6000, 4000].map(|it| BTreeSet::from_iter(scattered(&mut rng, it)));
+    let set = |model: &BTreeSet<u32>| BlockSet::from_iter(model.iter().copied());
+    for (a, b) in [(&a, &b), (&b, &a), (&a, &a)] {
+        assert_same(&set(a).intersection(&set(b)), &(a & b));
+        assert_same(&set(a).without(&set(b)), &(a - b));
+    }
+}
+
 /// Half of them begin just before an edge.
 fn some_range(rng: &mut fastrand::Rng, lengths: &[u32]) -> Range<u32> {
     let near_edge = CHUNK_BLOCKS - rng.u32(..3) * 65_536 - rng.u32(..20);
