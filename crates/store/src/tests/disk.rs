@@ -69,6 +69,7 @@ pub(super) struct Chaos {
     pub(super) cannot_punch: bool,
     /// After so many more operations that change something, all fail.
     pub(super) life: Option<u32>,
+    pub(super) longest_write_blocks: usize,
 }
 
 fn blocks_of(offset: u64, bytes: u64) -> Range<u32> {
@@ -130,6 +131,7 @@ impl Chaos {
             }
             Op::Write { ref parts, .. } | Op::WriteDurably { ref parts, .. } => {
                 let (file, blocks) = written_by(op).unwrap();
+                self.longest_write_blocks = self.longest_write_blocks.max(blocks.len());
                 for (block, data) in blocks.zip(split(parts)) {
                     self.find_room(file, block..block + 1)?;
                     self.unreadable.remove(&Address { file, block });
