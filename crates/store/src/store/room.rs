@@ -199,7 +199,9 @@ impl Store {
         let least = 4 * u64::from(self.tuning.growth_blocks);
         let window = self.sweep.ordering.slots_wanted(&self.contents, obtainable, least);
         let Store { contents, tuning, checkpoints, sweep, deposits, .. } = &*self;
-        let of_late = sweep.pace.peak_puts().max(4 * deposits.streak.min(MAX_DEPOSITS_STEP));
+        // ext4 keeps what it could give of a step that it refuses, and that then counts as gone.
+        let step = deposits.streak.min(MAX_DEPOSITS_STEP).min(obtainable / 16);
+        let of_late = sweep.pace.peak_puts().max(4 * step);
         let needs = POOLS.map(|pool| match pool {
             File::Log => self.zones_needed(blocks, log, is_making_room),
             File::Blocks => needs::slots(blocks, of_late, contents, tuning).and(window),

@@ -186,3 +186,21 @@ fn a_long_write_keeps_its_slots_from_one_piece_to_the_next() {
     rig.pass(Duration::from_secs(40));
     assert!(rig.disk.image(File::Blocks).allocated.len() < reserved);
 }
+
+#[test]
+fn deposits_take_little_more_than_they_need_of_a_disk_that_has_little_left() {
+    const BLOCKS: u32 = 16_384;
+    let mut rig = Rig::new(BLOCKS, Tuning::default());
+    let replica = rig.store.branch(rig.store.contents().volume());
+    let (set, blocks) = (crate::Set::Missing(replica), (0..BLOCKS).into());
+    rig.store.log(Record::Edit { set, op: crate::SetOp::Union, blocks });
+    rig.store.disk_has_room_for(100 << 20);
+    let (block, step) = (data(2), rig.tuning.growth_blocks);
+    for first in (0..BLOCKS).step_by(256) {
+        assert!(rig.has_room(256));
+        let blocks = (first..first + 256).map(|it| (it, block.clone())).collect();
+        let id = rig.store.deposit(replica, blocks);
+        rig.wait_for(|store| store.has_taken(id).then_some(()));
+        assert!(rig.disk.image(File::Blocks).allocated.len() < u64::from(first + 2 * step));
+    }
+}
