@@ -52,3 +52,12 @@ of a second or two. "The disk's own p99" can mean with one write in flight or at
 | A loop device under the directory | Chosen. It counts any binary's bytes, however they are written. It slows the memo, so it has a pair of its own, and understates a faster disk |
 
 On a busy machine, over tmpfs, 74529b7 gave 432 GB a day at 1,000 writes/s and 622 at 15,000. Scaling 4 s to a day knows nothing of a daily budget.
+
+## One generator for all four
+
+The benchmark, the drill, the storm and the incidents had three kinds of data, four tables of requests in flight, two Poisson loops and
+three records of what a block may hold. `testing/load` now has one of each, and they keep only their choice of requests, so no workload changed.
+
+The drill's data was the strictest, since it names its write in every sector, and all four now use it. The drill keeps its own history beside the ledger:
+its writes overlap and cover parts of blocks, so no list for each block could judge them. Two incidents had told data from metadata by its
+text, and now ask the generator.
