@@ -141,6 +141,10 @@ impl Judge {
             }
             None => {}
         }
+        // The runner asks only now, so the answer counts from the next turn on.
+        if scene.hears_address(side) {
+            self.sides[side].address_heard_at = now;
+        }
     }
 
     fn take_note(&mut self, scene: &Scene, side: Side) {
@@ -175,9 +179,6 @@ impl Judge {
                     && now > known.mounted_at + NEWS
                     && (known.is_standby || now > known.unlinked_at + NEWS);
             }
-        }
-        if scene.hears_address(side) {
-            known.address_heard_at = now;
         }
         let status = scene.world.node(side).expect("it has just decided").status();
         known.is_behind = match status.freshness {

@@ -57,6 +57,11 @@ fn random_faults_break_no_promise_of_the_service() {
 }
 
 #[test]
+fn a_standby_may_start_in_the_very_turn_in_which_the_address_first_answers() {
+    service::run(940_000_343, false);
+}
+
+#[test]
 fn a_move_is_in_both_audit_logs_with_its_operator() {
     let mut depot = depot();
     move_to_b(&mut depot).unwrap();
