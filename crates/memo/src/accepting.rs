@@ -193,7 +193,9 @@ impl dyn Keeper {
             {
                 self.add_machine_to_loss(&it.loss.node, machine, |own| own.writes == it.writes);
             }
-            if self.memo().losses.len() < MAX_LOSSES {
+            // A full list would take the same report again at each meeting, but must not hide a certain loss.
+            let is_worse = !it.is_only_possible() && !self.memo().has_loss();
+            if self.memo().losses.len() < MAX_LOSSES || is_worse {
                 self.record(it.writes, it.other, it.loss);
             }
         }

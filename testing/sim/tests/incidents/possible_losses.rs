@@ -180,3 +180,28 @@ fn what_a_backup_had_written_off_does_not_end_a_later_loss_of_the_same_machine()
         assert_eq!(pair.status(side).losses.len(), 1, "it has ended unasked on {side}");
     }
 }
+
+/// N470.
+#[test]
+fn a_node_whose_list_is_full_of_possible_losses_still_hears_of_a_certain_one() {
+    let mut pair = filled_pair(6);
+    for block in 0..16 {
+        pair.write(B, block);
+        destroy(&mut pair, A);
+        rejoin(&mut pair);
+    }
+    let backup = pair.back_up(A);
+    pair.run_for(millis(2000));
+    pair.write(A, 1);
+    pair.run_for(millis(2000));
+    assert!(Side::BOTH.iter().all(|&it| pair.status(it).losses.is_empty()));
+    pair.kill(B);
+    pair.write(A, 2);
+    destroy(&mut pair, A);
+    pair.restore(&backup);
+    rejoin(&mut pair);
+    for node in Side::BOTH {
+        assert!(has_problem(&pair, node, Problem::WritesLost), "on {node}");
+    }
+    accept_on(&mut pair, B);
+}
