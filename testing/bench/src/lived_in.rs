@@ -19,6 +19,13 @@ const BLOCKS_PER_WRITE: u64 = 205;
 const FREE_BYTES_PER_LOG_BLOCK: u64 =
     BLOCK_BYTES as u64 * 5 * 8 / 7 + BLOCK_BYTES as u64 * BLOCKS_PER_LOG_BLOCK / BLOCKS_PER_WRITE;
 
+/// Only the records of a steady state: half a lap's writes.
+pub(crate) fn full_log(blocks: u32) -> Forgery {
+    let log_blocks = u32::try_from(u64::from(blocks) / BLOCKS_PER_LOG_BLOCK).expect("it is less");
+    let recent = forged::drawn(u64::from(blocks) / BLOCKS_PER_WRITE / 2, blocks, u64::MAX);
+    Forgery { recent, log_blocks, ..Forgery::default() }
+}
+
 /// A connected pair, unless `--fresh` asks for an empty one.
 pub(crate) fn level(subject: &Subject, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
     if subject.volume.fresh {

@@ -10,7 +10,8 @@ use twinvol_rig::{Side, run, tied_command};
 
 use crate::memo_disk::MemoDisk;
 
-const IMAGE_BYTES: u64 = 512 << 30;
+/// A node fetches no replica that its disk could not hold.
+const IMAGE_BYTES: u64 = 6 << 40;
 
 /// Unmounted when dropped.
 pub(crate) struct MemoryDisk {

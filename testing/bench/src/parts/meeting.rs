@@ -11,6 +11,7 @@ use twinvol_store::{BlockSet, Forgery, Set};
 
 use super::switch::{RESOLVE, meet_but_do_not_switch};
 use crate::forged::{self, Past, Split, drawn, metadata_bytes};
+use crate::lived_in;
 use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, check, now};
 use crate::report::Measure::{self, Lower};
 use crate::report::{Report, Sheet};
@@ -38,6 +39,9 @@ pub(crate) struct Args {
     /// Forge the whole map of 4 TiB too
     #[arg(long)]
     pub mapped: bool,
+    /// And a full log, which reserves 40 GB on each node. With `--in-memory a,b` that costs nothing
+    #[arg(long, requires = "mapped")]
+    pub logged: bool,
     /// Merge too, which takes minutes at 500 million
     #[arg(long)]
     pub merge: bool,
@@ -113,7 +117,8 @@ fn cut(depot: &Depot, args: &Args, millions: u64, writers: &[Side], occasion: u8
         };
         let marks = [(Set::Changed(store.volume), ours)].into_iter().chain(second).collect();
         let common = if args.mapped { (0..store.blocks).into() } else { BlockSet::new() };
-        Ok(Forgery { common, marks, ..Forgery::default() })
+        let rest = (args.mapped && args.logged).then(|| lived_in::full_log(store.blocks));
+        Ok(Forgery { common, marks, ..rest.unwrap_or_default() })
     })
 }
 
