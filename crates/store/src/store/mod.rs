@@ -168,7 +168,7 @@ impl Store {
         mark: Mark,
     ) -> u32 {
         let checksum = checksum(block, &data);
-        self.put(&Change::Put(Written { version, block, checksum }, mark), data);
+        self.put(block, &Change::Put(Written { version, block, checksum }, mark), data);
         self.commits.open.client_blocks += usize::from(mark != Mark::Fetched);
         checksum
     }
@@ -176,15 +176,17 @@ impl Store {
     /// Records a block of which only the checksum is known. It then is like any damaged block: reads
     /// find that it is, and [`Self::repair`] can mend it. There is [`Room`](crate::Room) for it.
     pub fn write_lost(&mut self, version: VersionId, block: u32, checksum: u32) {
-        self.put(&Change::PutLost(Written { version, block, checksum }), Bytes::from_static(&LOST));
+        let change = Change::PutLost(Written { version, block, checksum });
+        self.put(block, &change, Bytes::from_static(&LOST));
     }
 
-    fn put(&mut self, change: &Change, data: Bytes) {
+    fn put(&mut self, block: u32, change: &Change, data: Bytes) {
         assert_eq!(data.len(), BLOCK_BYTES);
         self.change(change);
         self.commits.open.data.push(data);
         self.sweep.hear(self.commits.logged, false);
-        self.sweep.pace.wrote_block();
+        let at = self.commits.end.block + self.commits.open.length();
+        self.sweep.pace.wrote_block(block, at, &self.contents);
         self.demand_commit();
     }
 

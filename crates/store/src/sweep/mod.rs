@@ -5,9 +5,11 @@
 //! | A segment with a damaged block | At once |
 //! | One with deposits | Once the fetch has passed it, or they have waited long |
 //! | One with trims, shares, dropped versions or blocks away from a free home | In a pass soon after those |
+//! | One of the `crowds` | In their own round, once the log is long |
 //! | One with any change | When the cursor comes by, as `pace` has it, or in a lull |
 //! | Each, again and again | While nothing else is due, if the volume needs `ordering` |
 
+mod crowds;
 mod merge;
 mod ordering;
 mod output;
@@ -219,6 +221,7 @@ impl Sweep {
             self.unfinished = None;
         }
         self.collect_deposits(parts);
+        self.visit_crowds(parts);
         self.move_cursor(parts);
         self.tidy(parts);
     }
@@ -263,6 +266,17 @@ impl Sweep {
         let mut ended = self.end(visit);
         ended.swept.taken.add(&slots);
         Some((ended, entered.finish()))
+    }
+
+    fn visit_crowds(&mut self, parts: &mut Parts) {
+        let Contents { directory, recent, .. } = parts.contents;
+        if let Some((first, stays)) = self.pace.due_crowd(parts.contents)
+            && let segment = directory.segment_of(first)
+            && (!recent.has_puts_before(parts.cut().at, segment.blocks.clone())
+                || self.begin(segment, parts).is_some())
+        {
+            self.pace.pass_crowd(first..segment.blocks.end, stays);
+        }
     }
 
     fn move_cursor(&mut self, parts: &mut Parts) {
@@ -355,6 +369,7 @@ impl Sweep {
         if matches!(visit.stage, Stage::Reading) {
             parts.io.gather(Reader::Segments(id), visit.addresses(parts.contents));
         }
+        self.pace.crowds.forget(&visit.blocks);
         Some(self.visits.entry(id).or_insert(visit).blocks.end)
     }
 

@@ -13,8 +13,10 @@
 
 #![expect(clippy::cast_possible_truncation, reason = "rates need not be exact")]
 
+use std::ops::Range;
 use std::time::Duration;
 
+use super::crowds::Crowds;
 use crate::contents::Contents;
 use crate::tuning::Paging;
 
@@ -27,6 +29,8 @@ const MOMENTS: f64 = 128.0;
 /// A burst has this many times the usual rate, and more blocks in a moment than chance would bring.
 const BURST_FACTOR: f64 = 1.3;
 const LEAST_BURST_BLOCKS: f64 = 32.0;
+/// The cursor still follows this share of the zones that only crowds have, so older writes go in the end.
+const FOLLOWED_OF_CROWDS: f64 = 1.0 / 16.0;
 const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
 const LEAST_SLEEP: Duration = Duration::from_millis(20);
@@ -46,6 +50,10 @@ pub(crate) struct Pace {
     last: Option<(u64, Duration)>,
     /// The blocks that the sweep has yet to follow: a [`Paging::burst`]'s worth, under a steady load.
     lag: f64,
+    pub(super) crowds: Crowds,
+    /// The part of the lag that only they have, and how many such blocks are due.
+    crowds_lag: f64,
+    crowds_due: f64,
     /// Blocks of data in a [`Paging::burst`], on average and at the present rate.
     usual: f64,
     present: f64,
@@ -92,6 +100,12 @@ impl Pace {
         let passed = now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
         let followed = self.lag * passed;
         self.lag -= followed;
+        if self.crowds.len() > 0 {
+            self.crowds_lag += end.saturating_sub(then_end.max(self.crowds.mixed_until)) as f64;
+        }
+        let of_crowds = self.crowds_lag * passed;
+        self.crowds_lag -= of_crowds;
+        let followed = followed - of_crowds * (1.0 - FOLLOWED_OF_CROWDS);
         self.usual *= 1.0 - passed;
         self.present *= (1.0 - passed * MOMENTS).max(0.0);
         self.is_burst = self.present
@@ -102,7 +116,7 @@ impl Pace {
         let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
         self.limit = (base + 3 * lag).min(possible);
         let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
-        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 2).min(capacity / 8 * 7).max(1);
+        self.lap = ((base - reserve) / 8 * 7).max(self.short_lap()).min(capacity / 8 * 7).max(1);
         self.headroom = capacity.saturating_sub(used);
         let for_backlog = if used + reserve > base { 2 * used + reserve } else { 0 };
         self.most_kept = (self.limit + 3 * lag).max(for_backlog);
@@ -112,7 +126,11 @@ impl Pace {
         let segments = contents.directory.len() as f64;
         self.credit = (self.credit + followed / self.lap as f64 * segments).min(segments);
         let behind = (self.credit - 1.0).max(0.0) / segments * self.lap as f64;
-        self.arrears = 4.0 * behind / (capacity - self.lap).max(1) as f64;
+        // The later a crowd is visited, the more of its writes have been overwritten. And under
+        // pressure the cursor is what the writes wait for, so it has the disk to itself.
+        let can_wait = used < self.lap / 4 * 3 || self.is_pressed() || self.crowds.len() == 0;
+        self.crowds_due = if can_wait { 0.0 } else { self.crowds_due + of_crowds };
+        self.arrears = 4.0 * (behind + self.crowds_due) / (capacity - self.lap).max(1) as f64;
         if std::mem::take(&mut self.has_written) || is_first {
             self.lull = Some(now + paging.lull);
         }
@@ -123,6 +141,26 @@ impl Pace {
             self.peaks = ([0, self.peaks.0[0]], now + paging.burst);
         }
         self.peaks.0[0] = self.peaks.0[0].max(contents.recent.counts.puts);
+    }
+
+    /// The lap of a small volume, and the round of the crowds.
+    fn short_lap(&self) -> u64 {
+        self.lag() / 3 * 2
+    }
+
+    fn blocks_per_crowd(&self) -> f64 {
+        self.short_lap().max(1) as f64 / self.crowds.len() as f64
+    }
+
+    /// Its first block, and whether it stays one.
+    pub(super) fn due_crowd(&self, contents: &Contents) -> Option<(u32, bool)> {
+        let first = self.crowds.next().filter(|_| self.crowds_due >= self.blocks_per_crowd())?;
+        Some((first, self.crowds.is_still_busy(first, self.short_lap(), contents)))
+    }
+
+    pub(super) fn pass_crowd(&mut self, blocks: Range<u32>, stays: bool) {
+        self.crowds_due -= self.blocks_per_crowd();
+        self.crowds.pass(blocks, stays);
     }
 
     /// Says once that a lull has begun, if a lap is worth it. A few sales a night must not each cost a segment.
@@ -174,7 +212,10 @@ impl Pace {
         self.ration = (self.ration + blocks as f64 * share).min(MOST_RATION);
     }
 
-    pub(crate) fn wrote_block(&mut self) {
+    /// It is `at` this position of the log.
+    pub(crate) fn wrote_block(&mut self, block: u32, at: u64, contents: &Contents) {
+        let long_lap = Some(self.lap).filter(|&it| it > self.lag());
+        self.crowds.hear(block, at, long_lap, contents);
         self.has_written = true;
         (self.usual, self.present) = (self.usual + 1.0, self.present + MOMENTS);
         self.ration = (self.ration - 1.0).max(-MOST_RATION);

@@ -10,6 +10,7 @@ mod model;
 mod no_room;
 mod older;
 mod owner;
+mod pace;
 mod parking;
 mod rig;
 mod space;

@@ -1,0 +1,94 @@
+//! A full volume in miniature, with a lap of scattered writes in its log, when the load turns to a small part.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::rig::{Rig, data};
+use crate::disk::{File, Op};
+use crate::{Geometry, Mark, Room, Tuning};
+
+const ALL: Range<u32> = 0..160_000;
+const BUSY: Range<u32> = 9000..9380;
+/// It is written all the time, though it never has more than one recent change.
+const JOURNAL: u32 = 100_000;
+const LOG_BLOCKS: u64 = 4000;
+const TICK: Duration = Duration::from_millis(10);
+/// The disk has time for so many of the sweep's reads of the log.
+const READS_PER_TICK: usize = 4;
+
+struct LivedIn {
+    rig: Rig,
+    ticks: u32,
+    written: BTreeMap<u32, u32>,
+}
+
+impl LivedIn {
+    fn new() -> LivedIn {
+        let mut tuning = Tuning::default();
+        let paging = &mut tuning.paging;
+        (paging.geometry, paging.page_bytes) = (Geometry { zone_blocks: 4, cell_blocks: 2 }, 800);
+        (paging.min_log_blocks, paging.max_log_blocks) = (LOG_BLOCKS, LOG_BLOCKS / 4 * 5);
+        (paging.record_reserve_blocks, paging.unjournaled_blocks) = (64, 32);
+        paging.burst = 50 * TICK;
+        let mut rig = Rig::new(ALL.end, tuning);
+        ALL.step_by(200).for_each(|first| rig.write((first..first + 200).map(|it| (it, 1))));
+        rig.sweep_all();
+        let mut store = LivedIn { rig, ticks: 1, written: BTreeMap::new() };
+        (0..2000).for_each(|_| store.tick(2, ALL));
+        store
+    }
+
+    fn tick(&mut self, writes: usize, among: Range<u32>) {
+        let rig = &mut self.rig;
+        self.ticks += 1;
+        for index in 0..writes {
+            assert_eq!(rig.store.room(1), Room::Yes, "a write waits in tick {}", self.ticks);
+            let block = if index == 7 { JOURNAL } else { rig.rng.u32(among.clone()) };
+            rig.store.write(rig.store.contents().volume(), block, data(self.ticks), Mark::Common);
+            self.written.insert(block, self.ticks);
+        }
+        let is_dear = |op: &Op| matches!(op, Op::Read { file: File::Log, .. });
+        let mut reads_left = READS_PER_TICK;
+        for _ in 0..8 {
+            rig.poll();
+            while let Some(index) =
+                rig.outstanding.iter().position(|it| reads_left > 0 || !is_dear(&it.1))
+            {
+                reads_left -= usize::from(is_dear(&rig.outstanding[index].1));
+                rig.complete(index);
+            }
+        }
+        rig.now += TICK;
+    }
+
+    fn scattered_puts(&self) -> usize {
+        let puts = self.rig.store.contents.recent.steps(ALL).flat_map(|it| &it.0.puts);
+        puts.filter(|it| !BUSY.contains(&it.block) && it.block != JOURNAL).count()
+    }
+}
+
+#[test]
+fn a_busy_part_does_not_drive_the_sweep_through_older_writes_but_those_go_in_the_end() {
+    let mut store = LivedIn::new();
+    let backlog = store.scattered_puts();
+    (0..LOG_BLOCKS / 8).for_each(|_| store.tick(8, BUSY));
+    assert!(store.scattered_puts() > backlog / 3, "{} of {backlog}", store.scattered_puts());
+    (0..2 * LOG_BLOCKS).for_each(|_| store.tick(8, BUSY));
+    assert_eq!(store.scattered_puts(), 0);
+}
+
+#[test]
+fn zones_that_are_freed_before_older_ones_lose_nothing_in_power_losses() {
+    let mut store = LivedIn::new();
+    for ticks in 200..206 {
+        (0..ticks).for_each(|_| store.tick(8, BUSY));
+        store.rig.restart();
+        assert!(store.rig.has_room(8));
+    }
+    for first in ALL.step_by(1000) {
+        let blocks = first..first + 1000;
+        let expected = blocks.clone().map(|it| (it, Some(*store.written.get(&it).unwrap_or(&1))));
+        assert_eq!(store.rig.read(blocks), Vec::from_iter(expected));
+    }
+}
