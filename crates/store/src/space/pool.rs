@@ -167,8 +167,14 @@ impl Pool {
     pub(super) fn step(&mut self, now: Duration, vouched: u64, io: &mut Io) {
         if self.tasks.is_empty()
             && now >= self.next_refill
-            && let Some((file, hole)) = self.holes.pop_front()
+            && let Some((file, whole)) = self.holes.pop_front()
         {
+            // A growth that writes are waiting for may come between the pieces.
+            let end = whole.end.min(whole.start + MAX_STEP_BLOCKS * BLOCK_BYTES as u64);
+            if end < whole.end {
+                self.holes.push_front((file, end..whole.end));
+            }
+            let hole = whole.start..end;
             let steps =
                 [Op::Refill { file, offset: hole.start, bytes: hole.end - hole.start }].into();
             self.tasks.push_back(Task {

@@ -131,6 +131,21 @@ fn the_holes_of_a_copy_are_reserved_again() {
 }
 
 #[test]
+fn a_write_gets_its_slots_before_a_long_hole_is_all_reserved_again() {
+    const HOLE: std::ops::Range<u32> = 1 << 20..2 << 20;
+    let mut rig = Rig::new(1 << 20, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    let (file, offset) = (File::Blocks, offset_of(HOLE.end));
+    rig.disk.run(Op::Reserve { file, offset, bytes: offset_of(1) }).unwrap();
+    rig.store.space.refill(file, offset_of(HOLE.start)..offset);
+    rig.poll();
+    let refilled = |rig: &Rig| rig.disk.image(file).allocated.count(HOLE);
+    assert!(rig.has_room(4000) && refilled(&rig) < HOLE.len() as u64);
+    rig.pass(Duration::from_secs(1));
+    assert_eq!(refilled(&rig), HOLE.len() as u64);
+}
+
+#[test]
 fn a_write_now_and_then_neither_grows_the_log_nor_punches_it() {
     let mut rig = Rig::new(100, Tuning::default());
     let before = rig.disk.image(File::Log).allocated.clone();
