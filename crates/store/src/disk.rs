@@ -35,11 +35,9 @@ pub enum File {
 }
 
 impl File {
-    pub const ALL: [File; 6] = File::PAGED;
     /// Those of formats 4 to 6.
     pub const RESIDENT: [File; 3] = [File::Blocks, File::CheckpointA, File::CheckpointB];
-    /// Those of a paged store.
-    pub const PAGED: [File; 6] = [
+    pub const ALL: [File; 6] = [
         File::Blocks,
         File::CheckpointA,
         File::CheckpointB,

@@ -100,7 +100,7 @@ pub enum Place {
 
 /// Some of each file's units: slots, zones, cells, or the blocks of a checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Units([BlockSet; File::PAGED.len()]);
+pub(crate) struct Units([BlockSet; File::ALL.len()]);
 
 impl Units {
     pub(crate) fn of(file: File, units: BlockSet) -> Units {

@@ -72,7 +72,7 @@ pub(crate) struct Io {
     pub(crate) ready: Vec<(OpId, Op)>,
     gathers: BTreeMap<u64, (Reader, Gather)>,
     /// For each file, how many operations are syncing it, and those that wait for their turn.
-    syncing: [(usize, VecDeque<Order>); File::PAGED.len()],
+    syncing: [(usize, VecDeque<Order>); File::ALL.len()],
     /// Each until the time of its next attempt.
     refused: VecDeque<(Duration, Order)>,
     /// Reads that are made again at that time.
@@ -80,7 +80,7 @@ pub(crate) struct Io {
     /// Whose insistent operations have found no room, since there last was none left to try again.
     held: Vec<Writer>,
     /// Counts each file's syncs that found no room. Each may have dropped anybody's writes to it.
-    refused_syncs: [u64; File::PAGED.len()],
+    refused_syncs: [u64; File::ALL.len()],
     pub(crate) syncs: u64,
     pub(crate) written_bytes: u64,
 }

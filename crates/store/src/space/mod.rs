@@ -66,7 +66,7 @@ impl Space {
         contents.recent.zones.in_use().for_each(|zone| _ = free[File::Log].remove(zone));
         let mut space = Space { zone_blocks: contents.geometry().zone_blocks, ..Space::default() };
         space.add(&free);
-        for file in File::PAGED.into_iter().filter(|&it| !contents.released[it].is_empty()) {
+        for file in File::ALL.into_iter().filter(|&it| !contents.released[it].is_empty()) {
             let task = Task::release(file, contents.released[file].clone(), 0, contents.geometry());
             space.pools[index_of(file)].tasks.push_back(task);
         }

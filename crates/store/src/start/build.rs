@@ -185,7 +185,7 @@ impl<'a> Builder<'a> {
             has_more = dump::fill(&mut pieces, &mut body, tuning.dump_frame_bytes);
             disk.run(checkpoint.append(superblock.store_id, &(), &body))?;
         }
-        File::PAGED.into_iter().try_for_each(|file| disk.run(Op::Sync { file }).map(drop))?;
+        File::ALL.into_iter().try_for_each(|file| disk.run(Op::Sync { file }).map(drop))?;
         superblock.checkpoint = Checkpoint { dump_bytes: checkpoint.bytes, ..checkpoint };
         Ok(Superblock { version: VERSION, ..superblock })
     }

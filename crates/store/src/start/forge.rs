@@ -110,7 +110,7 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
     let Recovered { contents: old, checkpoints, end, .. } = recover(disk)?;
     assert_eq!(old.parked.lots().len(), 0, "the store is forged already");
     let real = read_all(disk, &old);
-    for file in File::PAGED {
+    for file in File::ALL {
         let bytes = disk.length(file)?.max(BLOCK_BYTES as u64);
         disk.run(Op::Punch { file, offset: 0, bytes })?;
     }

@@ -160,7 +160,7 @@ impl Recovered {
     pub fn write_back(&mut self, disk: &mut dyn Disk) -> Result<(), OpenError> {
         // A restore may have left the earlier commits in the cache.
         if !self.unwritten.is_empty() {
-            run_all(disk, File::PAGED.map(|file| Op::Sync { file }))?;
+            run_all(disk, File::ALL.map(|file| Op::Sync { file }))?;
         }
         for (address, block) in std::mem::take(&mut self.unwritten) {
             self.mends.retain(|it| (it.file, it.offset) != (address.file, address.offset()));
@@ -182,7 +182,7 @@ impl Recovered {
                 .map(|it| it + u64::from(self.lacks_superblock));
         // A killed process may have left intact commits unsynced. They count from now on, and must be
         // vouched for before anything that they freed is used again. Nor may its other writes land late.
-        run_all(disk, File::PAGED.map(|file| Op::Sync { file }))?;
+        run_all(disk, File::ALL.map(|file| Op::Sync { file }))?;
         self.checkpoints.superblock.synced = self.end.block;
         run_all(disk, self.checkpoints.superblock.rewrite_durably(self.good_copy))?;
         // What lies there has been judged torn, and must not be taken for a commit by a later start.
@@ -208,7 +208,7 @@ impl Recovered {
 /// Has the store reserve again the holes in what it may write to. Only a copy has any in slots that are in use:
 /// where they hold zeros.
 fn refill(disk: &mut dyn Disk, store: &mut Store, is_copied: bool) {
-    for file in File::PAGED {
+    for file in File::ALL {
         let Contents { free, reserved, .. } = &store.contents;
         let writable =
             if SLOT_FILES.contains(&file) && !is_copied { &free[file] } else { &reserved[file] };

@@ -54,7 +54,7 @@ impl Output {
     ) -> Output {
         moves.sort_unstable_by_key(|it| it.to);
         let places = || moves.iter().map(|it| it.to).chain(cells.iter().map(|it| it.0));
-        let files = File::PAGED
+        let files = File::ALL
             .into_iter()
             .filter(|&file| !deposited[file].is_empty() || places().any(|it| it.file == file));
         let (files, mut pieces) = (files.collect(), Vec::new());

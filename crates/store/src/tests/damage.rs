@@ -34,7 +34,7 @@ fn a_damaged_block_of_any_file_costs_no_write_but_the_one_whose_data_it_is() {
     let mut rig = lived_in();
     rig.kill(false);
     let (mut kinds, durable) = (std::collections::BTreeSet::new(), rig.store.durable_commit());
-    for file in File::PAGED {
+    for file in File::ALL {
         for (&block, held) in &rig.disk.image(file).blocks {
             for is_unreadable in [false, true] {
                 let (mut disk, address) = (rig.disk.clone(), Address { file, block });

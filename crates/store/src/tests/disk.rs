@@ -59,7 +59,7 @@ pub(super) struct ChaosFile {
 
 #[derive(Clone, Default)]
 pub(super) struct Chaos {
-    pub(super) files: [ChaosFile; File::PAGED.len()],
+    pub(super) files: [ChaosFile; File::ALL.len()],
     pub(super) moment: u64,
     /// A read that covers one of these fails as a whole, until the block is written again.
     pub(super) unreadable: BTreeSet<Address>,

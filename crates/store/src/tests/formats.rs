@@ -19,7 +19,7 @@ pub(super) const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures
 pub(super) fn unpack(name: &str) -> Chaos {
     let packed = std::fs::read(format!("{FIXTURES}/{name}.bin")).unwrap();
     let (mut disk, mut rest) = (Chaos::default(), &packed[..]);
-    for file in File::PAGED {
+    for file in File::ALL {
         let blocks: Vec<Vec<u8>>;
         (blocks, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         for (block, mut bytes) in (0..).zip(blocks) {
@@ -43,7 +43,7 @@ fn pack(disk: &Chaos) -> Vec<u8> {
         (0..disk.image(file).length)
             .map(move |it| disk.image(file).blocks.get(&it).map(trim).unwrap_or_default())
     };
-    postcard::to_stdvec(&File::PAGED.map(|file| Vec::from_iter(blocks(file)))).unwrap()
+    postcard::to_stdvec(&File::ALL.map(|file| Vec::from_iter(blocks(file)))).unwrap()
 }
 
 /// Each kind of change, in the map, in the dump, in the journal and in the log.

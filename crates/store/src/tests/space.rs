@@ -114,7 +114,7 @@ fn the_holes_of_a_copy_are_reserved_again() {
     (0..50).for_each(|block| rig.write([(block, 1)]));
     rig.pass(Duration::from_secs(2));
     let (mut copy, allocated) = (rig.disk.clone(), rig.disk.allocated());
-    for file in File::PAGED {
+    for file in File::ALL {
         let image = rig.disk.image(file);
         for block in image
             .allocated
