@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_rig::{Node, Pair, Side};
+use twinvol_store::disk::File;
 
 use crate::company::{self, Company};
 use crate::load::{BLOCK_BYTES, Endpoint, Load, Spec, now};
@@ -215,8 +216,9 @@ impl Depot {
 
     /// By how much a's files are longer than the volume. They never shrink, so that is their peak.
     pub(crate) fn percent_beyond_size(&self) -> f64 {
-        let files = self.pair.a.files().into_iter().filter_map(|it| it.metadata().ok());
-        let bytes: u64 = files.map(|it| it.len()).sum();
+        let data = self.pair.a.settings.dir.join("data");
+        let length = |file: File| data.join(file.name()).metadata().map_or(0, |it| it.len());
+        let bytes: u64 = File::ALL.into_iter().map(length).sum();
         100.0 * bytes as f64 / self.pair.a.settings.size_bytes as f64 - 100.0
     }
 
