@@ -42,6 +42,9 @@ pub(crate) struct Args {
     /// And a full log, which reserves 40 GB on each node. With `--in-memory a,b` that costs nothing
     #[arg(long, requires = "mapped")]
     pub logged: bool,
+    /// A diverged pair has fetched all of the first cut before the second, which takes the most memory
+    #[arg(long)]
+    pub fetched: bool,
     /// Merge too, which takes minutes at 500 million
     #[arg(long)]
     pub merge: bool,
@@ -64,6 +67,11 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             for (number, occasion) in (0..).zip(OCCASIONS) {
                 match occasion {
                     _ if args.only && occasion != "merge" => continue,
+                    "second cut" if args.fetched && sides == 2 => {
+                        drop(depot.take());
+                        let depot = depot.insert(subject.depot(VOLUME_BYTES, bytes)?);
+                        forged::live_through(depot, &Past::of(Split::Fetched))?;
+                    }
                     // Only a small store can be forged, so the map comes with the second cut.
                     "second cut" if args.mapped => {
                         drop(depot.take());
@@ -106,16 +114,22 @@ fn cut(depot: &Depot, args: &Args, millions: u64, writers: &[Side], occasion: u8
         return Ok(());
     }
     forged::forge(depot, |side, store| {
-        let changed_by = |side: Side| {
+        let changed_in = |occasion: u8, side: Side| {
             let count = if writers.contains(&side) { millions * 1_000_000 } else { 0 };
             drawn(count, store.blocks, u64::from(occasion) + side.index() as u64)
         };
+        let changed_by = |side| changed_in(occasion, side);
         let ours = changed_by(side);
         let second = match store.others.first() {
             _ if !ends_level(occasion) => Some((Set::Unsent, ours.clone())),
             replica => replica.map(|&it| (Set::Changed(it), changed_by(side.other()))),
         };
-        let marks = [(Set::Changed(store.volume), ours)].into_iter().chain(second).collect();
+        let mut marks =
+            Vec::from_iter([(Set::Changed(store.volume), ours)].into_iter().chain(second));
+        if let (true, Split::Both, Some(&replica)) = (args.fetched, split, store.others.first()) {
+            let versions = [(store.volume, side), (replica, side.other())];
+            marks.extend(versions.map(|(it, side)| (Set::Changed(it), changed_in(0, side))));
+        }
         let common = if args.mapped { (0..store.blocks).into() } else { BlockSet::new() };
         let rest = (args.mapped && args.logged).then(|| lived_in::full_log(store.blocks));
         Ok(Forgery { common, marks, ..rest.unwrap_or_default() })
