@@ -146,12 +146,14 @@ impl Cli {
         self.binary.iter().enumerate().map(subject).collect()
     }
 
-    /// Only the first binary's failure ends the run, since an older one may lack what a case needs.
+    /// Only wrong data or the first binary's failure ends the run, since an older one may lack what a case needs.
     fn each(&self, what: &str, mut part: impl FnMut(&Subject) -> Result<()>) -> Result<()> {
         self.subjects()?.iter().enumerate().try_for_each(|(index, subject)| {
             eprintln!("{:4} s: {what}, {}", load::now().as_secs(), subject.name);
             match part(subject).with_context(|| format!("{what}, {}", subject.name)) {
-                Err(error) if index > 0 => self.unfinished.borrow_mut().push(format!("{error:#}")),
+                Err(error) if index > 0 && !error.is::<twinvol_load::Mismatch>() => {
+                    self.unfinished.borrow_mut().push(format!("{error:#}"))
+                }
                 outcome => outcome?,
             }
             Ok(())

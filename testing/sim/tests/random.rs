@@ -1,6 +1,5 @@
 //! A short form of `make sim`.
 
-use twinvol_sim::failure::{Failure, Grade};
 use twinvol_sim::schedule::{
     COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, ORDERING_SEEDS,
     SNAPSHOT_SEEDS, TRIM_SEEDS,
@@ -127,18 +126,13 @@ fn schedules_keep_every_promise_while_the_volume_grows() {
 
 #[test]
 fn schedules_keep_every_promise_while_the_volume_is_put_in_order() {
-    let (seeds, mut known) = (ORDERING_SEEDS.start..ORDERING_SEEDS.start + 100, 0);
+    let seeds = ORDERING_SEEDS.start..ORDERING_SEEDS.start + 100;
     for kind in Kind::ALL {
-        let mut report = runner::run(seeds.clone(), threads(), |seed| kind.run(seed, false));
-        // Seed 66 shrinks to `stories/the-only-writer-leaves-as-its-disk-fails.txt`.
-        let is_known =
-            |it: &Failure| it.grade == Grade::Lesser && it.kind == "_ fails request _ DiskFailed";
-        known += report.failures.extract_if(.., |it| is_known(&it.1)).count().min(1);
+        let report = runner::run(seeds.clone(), threads(), |seed| kind.run(seed, false));
         let failures = report.describe_failures(|seed| format!("replay {seed}{}", kind.flag()));
         assert!(failures.is_empty(), "{failures}");
         assert!(report.coverage.has("recovery: ordering"), "{kind:?} never interrupts it");
     }
-    assert!(known <= 2, "writes fail in {known} kinds of schedule");
 }
 
 #[test]

@@ -101,7 +101,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             anyhow::ensure!(separated || splits == 0, "{row}: the pair split under the load");
             let reader = depot.pair.node(if separated { side } else { side.other() });
             let ours = record.contents().filter(|(block, _)| !background.has_written(*block));
-            check(&row, &Endpoint::volume_of(reader), ours.take(CHECKED_BLOCKS))?;
+            let sample = fastrand::choose_multiple(ours, CHECKED_BLOCKS);
+            check(&row, &Endpoint::volume_of(reader), sample.into_iter())?;
         }
     }
     Ok(())

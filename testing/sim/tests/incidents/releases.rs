@@ -13,7 +13,10 @@ const LEASE: u8 = 15;
 
 /// B has written alone, and the link then stays up.
 fn linked(link: Link) -> Depot {
-    let mut depot = Depot::start(Depot::after_a_sale(B), 2).with_long_leases();
+    link_up(Depot::start(Depot::after_a_sale(B), 2), link)
+}
+
+fn link_up(mut depot: Depot, link: Link) -> Depot {
     depot.link += 1;
     depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(depot.link)));
     depot.run(link);
@@ -53,7 +56,8 @@ fn add_fields(value: &mut Value) {
 
 #[test]
 fn a_node_levels_with_a_later_release_that_has_more_fields_messages_and_protocols() {
-    let mut depot = linked(&mut |from, message| match (from, message[0]) {
+    let depot = Depot::start(Depot::after_a_sale(B), 2).with_long_leases();
+    let mut depot = link_up(depot, &mut |from, message| match (from, message[0]) {
         (B, STANDING | PULSE | HOLD | LEASE) => Some(edited(&message, add_fields)),
         _ => with_greeting(from, message, |greeting| {
             be_release(greeting, "9.1.0", [17, 18]);
