@@ -12,11 +12,16 @@ const STANDBY_FACTOR: u32 = 10;
 pub struct Plan {
     pub mount: String,
     pub units: Vec<String>,
+    /// It moves with the service, and lets a standby tell a cut from a death in 180 ms. It is off
+    /// because only the site knows a free address. Set it wherever both nodes are on the clients'
+    /// network. See `journal/service.md`.
     pub address: Option<String>,
     /// The silence after which a standby starts. `None` is never.
     pub takeover_seconds: Option<u32>,
     /// How long the node that served last waits for its peer after a boot. `None` is for ever.
     pub alone_after_seconds: Option<u32>,
+    /// A command switches the peer off first, so a takeover waits 5 s in place of 30. It is off because
+    /// it needs the site's own power switch. Set it wherever there is one. See `journal/service.md`.
     /// The command itself may hold a password, and names another machine on each node.
     pub has_fence: bool,
 }

@@ -32,6 +32,9 @@ pub struct Settings {
     pub node: String,
     pub size: Size,
     pub listen: Addresses,
+    /// A second address makes a second path. Losing one then holds writes up for about 15 ms, and
+    /// splits no pair. It is off because it needs another network, open in both directions. Add it
+    /// wherever there is one. See `journal/second-path.md`.
     pub peer: Addresses,
     pub nbd: NbdAddress,
     /// Allows plain NBD beyond loopback, which serves clients that have no TLS; any gain in speed
@@ -82,7 +85,8 @@ pub struct Settings {
     pub reserve: Option<Reserve>,
     pub scrub_per_second: Option<Size>,
     pub carry_per_day: Option<Size>,
-    /// See [`Config::trailing_memo`] for what it gains, and why it is off.
+    /// [`Config::trailing_memo`] says what it gains, why it is off and when to turn it on. See
+    /// `journal/carried-commits.md`.
     pub trailing_memo: Option<bool>,
     pub machine_budget: Option<PathBuf>,
     /// A fixed cap on all the machine's resyncs, which makes their load predictable; this cap's own
