@@ -1,6 +1,6 @@
 # N57: a write that the peer has only heard of comes to pass for lost
 
-Status: fixed
+Status: open in part
 Found by: the simulator (the ordinary 50001363, 51052937 and 51080500, with a history of 8), as part of N36.
 
 ## How it showed
@@ -31,6 +31,17 @@ Two other answers were weighed, and not built.
 
 - A possible loss, whenever the history is too short to show that a write is lacked. That would also soften the report of every real loss that is found so late, and let backups replace the image that has the sale.
 - A node with a full list could hold its hello back until the peer has said what it watches. That avoids the two runs. But both lists can be full, so it needs a message before the hellos, from a peer whose identity has not been checked yet.
+
+### An independent check (model-labelled)
+
+**That the two runs cannot be told apart is a true limit. That the first is reported as a certain loss is not: it is this design's choice, and a wrong report.**
+
+Let each of n sales be one of two. If `A`'s last state could judge every hello that it might have sent, one could try both first sales against it, then both second ones, and so read back all n.
+So that state has n bits, whatever the IDs are made of. A hash chain, a signature or an accumulator does not escape this, since none has a witness here. A counter for each start would settle only runs without restarts.
+
+Holding the hello back does not tell the runs apart either. `B` then never hears of the sale, so the first run is right, and the second loses it in silence, as any rollback of an unheard sale does.
+That leaves three answers: a false loss, a silent one, or a possible loss in both runs. Only the last is true of both.
+The objection to it above is too wide. It need apply only to depths at which `A` has dropped a stamp from its list, and one range in the memo would say which those are. That is not built.
 
 ## Tests
 

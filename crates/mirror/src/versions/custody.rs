@@ -2,7 +2,7 @@
 //!
 //! That is the first node, until the other takes over. Each counts the handovers. Only the node that
 //! takes over adds one, and it tells the other once that is durable. So both may think that they have
-//! custody, but never neither.
+//! custody, but never neither, unless one is rolled back (N490).
 
 use twinvol_store::offset_of;
 

@@ -314,7 +314,7 @@ fn a_heard_of_sale_that_went_with_a_restore_is_reported_after_the_history_has_tu
     assert_eq!(Side::BOTH.map(|side| pair.status(side).losses.len()), [1, 1]);
 }
 
-/// A limit. To tell this run from the one above for every such sale, `A` would have to remember them all.
+/// Open bug N57. No bounded record tells this run from the one above, but a possible loss would be true of both.
 #[test]
 #[should_panic(expected = "reports a loss, but nobody replaced a disk")]
 fn a_heard_of_sale_that_its_seller_has_only_forgotten_is_reported_too() {

@@ -890,6 +890,13 @@ fn a_crash_after_fetching_far_more_than_the_memo_has_heard_of_raises_no_false_lo
 
 /// `B`'s memo names three mirrored sales, and both disks have gone far beyond those numbers.
 fn mirrored_far_beyond_a_memo(is_restored: bool, more: u32) -> Pair {
+    let mut pair = with_a_memo_put_back(is_restored, more);
+    pair.start(B);
+    pair
+}
+
+/// The same, before `B` has started.
+fn with_a_memo_put_back(is_restored: bool, more: u32) -> Pair {
     let mut pair = filled_pair(5);
     pair.run_for(millis(1500));
     Side::BOTH.into_iter().for_each(|side| pair.kill(side));
@@ -914,7 +921,6 @@ fn mirrored_far_beyond_a_memo(is_restored: bool, more: u32) -> Pair {
     pair.restore(&memo);
     pair.set_memo_goes_too(false);
     pair.restore(&disk);
-    pair.start(B);
     pair
 }
 
@@ -985,6 +991,17 @@ fn a_memo_that_comes_back_far_behind_mirrored_sales_is_a_possible_loss_in_either
         ends_level_without_a_loss(&mut pair);
         assert_eq!(possible_losses(&pair), [0, 0]);
     }
+}
+
+/// No disk judges that memo, but the peer knows that its machine has had more.
+#[test]
+fn a_memo_that_comes_back_far_behind_is_a_possible_loss_beside_an_empty_disk_too() {
+    let mut pair = with_a_memo_put_back(true, 4200);
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(3000));
+    assert_eq!(possible_losses(&pair), [1, 1]);
 }
 
 /// The notes with `B`'s lists of pins.

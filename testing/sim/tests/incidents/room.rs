@@ -284,6 +284,25 @@ fn one_node_keeps_the_whole_copy_wherever_a_fault_interrupts_a_handover() {
     assert_eq!(keepers.len(), 2, "the faults all came on one side of the handover");
 }
 
+/// Open bug N490: the keeper forgets that it has taken over.
+#[test]
+#[should_panic = "both have given some of it up"]
+fn one_node_keeps_the_whole_copy_if_its_keeper_is_rolled_back_in_a_cut() {
+    let (mut pair, ..) = with_a_copy_that_may_outgrow(3, &[]);
+    let backup = pair.back_up(B);
+    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, Some(0)));
+    pair.run_for(millis(3000));
+    pair.write(A, 1);
+    pair.separate();
+    pair.set_memo_goes_too(true);
+    pair.restore(&backup);
+    pair.start(B);
+    pair.run_for(millis(3000));
+    Side::BOTH.into_iter().for_each(|side| _ = overwrite_on_a_full_disk(&mut pair, side));
+    let given_up = Side::BOTH.map(|side| only_copy(&pair, side).unreadable_blocks);
+    assert!(given_up.contains(&0), "both have given some of it up: {given_up:?}");
+}
+
 #[test]
 fn the_room_that_a_copy_gives_up_serves_sales_without_a_pause() {
     for seed in 0..40 {
