@@ -27,6 +27,8 @@ Single runs on an overloaded machine, with a real disk. The store was forged wit
 | Checking and converting | 70 s, nearly all on one core | 8.8 GiB, where e75a101d reads it in 8.6 |
 | Running afterwards | | 164 MiB |
 
+Packing has since been shared among up to 16 threads. On a machine with a load of 75, 512 GiB then took 9 s, which shows no gain. It was not timed on a quiet one.
+
 Its map took 12 GiB, since cells are left an eighth empty, and each checkpoint 1.1.
 
 ## The pause of an upgrade

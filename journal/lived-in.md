@@ -48,6 +48,61 @@ These were switched within one run on one lived-in pair, quiet, for 4 s each or 
 A lap of 20 s in place of 10, on a busy 2 GiB with a database's traffic, wrote 10,217 bytes a write against 10,769, with a p99 of 3.5 ms against 3.0. It was not kept.
 A log of 1/64 of the data would save 0.08 bytes a byte by arithmetic, for 15 MiB more memory, and was not built.
 
+Later, on 512 GiB with a sweep that kept up, the size of a piece was switched each second, eight times each. Quiet; the medians of those seconds:
+
+| Piece; operations at once | p50, ms | p99 | Blocks moved a second |
+|---|---|---|---|
+| **16; 16** | 1.44 | 2.53 | 14,800 |
+| 8; 8 | 1.34 | 2.23 | 9,800 |
+| 32; 32 | 1.92 | 3.28 | 20,500 |
+| 16, one each 750 us | 1.37 | 2.38 | 12,600 |
+| 8, one each 410 us | 1.51 | 2.51 | 15,400 |
+
+Latency follows the blocks moved, and not how they are cut or spaced. So nothing was changed. [The patch](../experiments/sweep-pieces.patch) is kept.
+
+## Crowds
+
+A database's traffic on the lived-in 4 TiB had a p99 of 71 ms, where a fresh volume had 2.7. The probe showed 3,809 waits for a ration.
+That traffic fills the log 2.5 times as fast as even writes do, and the cursor is tied to the log. So it had to move the *older*, scattered writes at about 30,000 a second, which that disk cannot do beside the load.
+
+| Option | |
+|---|---|
+| Ration only from three quarters of the slack on | The first guess, and wrong. In the model below, no write waited while the disk could keep up, with or without it |
+| A longer lap for skewed traffic | Needs room, which is what such a disk lacks. Not built |
+| Log a sparse zone's survivors again | The general answer. It needs a new kind of record. Not built |
+| **Visit busy segments in a short round of their own** | The cursor then follows only the zones that also have a scattered write, and a sixteenth of the others |
+
+The model is a longer form of the store's `tests/pace.rs`: 200,000 blocks, a log of 4,000 in zones of 4, and a disk that does 8 of the sweep's reads in a tick. Its load rises from 4 even writes a tick to 30 in 380 blocks. Before, and after:
+
+| Scattered writes among those | Operations waiting, p90, in the first laps | Later | Bytes a write, first | Later |
+|---|---|---|---|---|
+| None | 45; 0 | 12; 0 | 6,377; 5,318 | 5,096; 4,695 |
+| 1 in 200 | 56; 8 | 45; 0 | 6,478; 5,761 | 5,179; 4,818 |
+| 1 in 30 | 60; 29 | 55; 35 | 6,866; 6,475 | 5,678; 5,456 |
+| 1 in 4, which overloads the disk | 40; 64 | 54; 67 | 7,562; 7,715 | 7,702; 7,742 |
+
+The last row did 8% fewer writes at first, and 2% later. **A real zone has 256 blocks, so one scattered write in 250 takes most of the gain away.** The benchmark's database has none.
+
+- At first crowds were visited under pressure too, which cost that last row 40% of its writes. Two finer rules for that were also worse than leaving the disk to the cursor.
+- At first a crowd was a segment with many recent changes, and the table is of that version. But a file system's journal has few, and is in every zone. It now is one that many zones' writes go to.
+- With real daemons, p99 fell from 71 ms to 49 and 13, on another quiet machine. **That is still a miss.** Their disk had 79 GB free, so the log had 9 GiB where it would take 40.
+  A round of the crowds needs about 4.5 GiB of slack, and that log has 1, so it was presumably still under pressure.
+
+Those runs also had one wait of 4.1 s for slots on b's tmpfs, and a split. A start reserves its free slots again, which was one call for 3 GB, and growth waited behind it. It now goes in pieces, and the next two runs had no split.
+
+## The marks' memory
+
+Peak MiB on a forged 4 TiB with its whole map and a full log, loaded. Each different set of 500 million blocks is a bitmap of 128 MiB.
+
+| Both sides have written | Sets | |
+|---|---|---|
+| One cut | Both `Changed`, and `Missing` | 549; 580 |
+| A second, with nothing fetched | And `Unsent` | 675 |
+| A second, after the first was fetched (`meeting --fetched`) | And `Unknown`, which then differs from `Missing` | **814** |
+
+The allocator had put seven bitmaps of 8 KiB into a page of 64, so a set took 146 MiB. Without the map, eight to a page gave 433 and 581 MiB for the first two rows, where an earlier commit had 480 and 633.
+The fifth set lasts only until the peer has taken the marks over. `Unknown` lies within `Missing`, and that within `Changed`, so one code for all three would save a bitmap. That, and parking `Unsent`, were not built.
+
 ## Waiting for growth
 
 A database's traffic once stalled for 0.6 s. The guess was one large `fallocate` that held the file. [A probe](../experiments/sweep-probe.patch) that names each slow call, and each reason for "later", showed two causes: [N421](bugs/N421-writes-wait-for-new-slots.md).
@@ -108,16 +163,34 @@ fetched, a copy, on the way to 88b15671   355 385 1.51; 349 223 1.44
 the same at 88b15671                      296 223 1.31; 283 223 1.23; 292 223 1.58
 500 million a side                        571 538 1.66; 582 539 1.33
 16,380 GiB, one node                      163 0.76; 159 1.11; 169 1.28
+
+The later runs, quiet. "Before" lacks the crowds and the refill in pieces, and had the probe.
+aged --mib 1024 --cases loads --loads database --lead-in 5 --seconds 8; the columns as above
+74529b7         557    46,128   4.2 |         2.49  4.46   8.73         6.58       1.13    8,633
+after           604    57,365   4.4 |         1.69  3.02   7.89         4.62       1.24   15,225
+74529b7         476    46,233   4.0 |         3.11  5.98   6.95         9.14       1.47    8,456
+after           636    67,685   2.8 |         1.94  3.29   6.50         5.29       1.52   15,283
+74529b7         546    52,539   3.5 |         2.45  4.42   18.1         6.77       1.49    8,626
+after           664    70,341   2.9 |         1.84  4.10   36.9         7.21       1.63   15,746
+
+lived-in --loads even,database,saturated, 4 TiB with a lap of 8 GiB; the columns as above
+                               fresh                      lived-in
+before    even                 1.28  5.18  6.46  13,101   1.46  2.95  17.2  10,045
+after                          1.48  6.09  7.76  15,789   2.01  3.50  9.21  10,606
+                                                          1.35  2.55  3.12  10,924
+before    database             1.60  2.72  3.79  11,499   13.5  71.0  103   16,441
+after                          1.46  2.44  3.85  10,142   6.81  49.1  60.8  15,217
+                                                          2.95  12.6  22.9  15,606
+after     saturated            56,357/s                   26,604/s; 27,152/s
+cold, warm and the disk's own read in us: 214 185 115 (512 GiB); 243 205 129; 254 222 118; 205 179 94
 ```
 
 ## What is open
 
-- **A database's traffic stalled for over half a second** in the last run, on the fresh volume and on the lived-in one. Its machine's CPUs waited 74 s for the host's, and an earlier quiet run had a p99 of 4 ms lived-in and 17 fresh.
-  Two loaded runs fell behind by 1 and 5 s, which says little.
-  The suspect is tmpfs. On a calmer machine, a fresh pair there had longest waits of 217 and 101 ms, and in the second run one `fallocate` of 118 MiB of slots took 90 ms. Those of the log took over 20. On ext4 in memory the longest wait was 39 ms.
-  That was not shown for the lived-in pair, which needs a quiet run with two real disks.
-- **That run's sweep went flat out**, at 3.6 bytes a byte. The log may take a fifth of the free space, and on that disk that was less than a whole log. So the lap was presumably half as long as the forged writes were laid out for. `lived-in` should allow for that.
-- A warm read over NBD already takes 1.8 to 3 times the disk's own. The map's page adds only 60 to 80 us.
+- **A database's traffic after a lap of even writes misses its p99,** on a disk that allows a quarter of the log. It has not been measured on 4 TiB with a whole log, which needs 200 GiB free.
+- **The fresh volume flatters the even writes' ratio.** In its first minute its log still grows, and it writes 3.2 to 3.9 bytes a byte, presumably with the zeros for that. Against the earlier fresh p99 of 2.86 ms, the lived-in one is 0.9 to 1.2.
+- The lived-in 2.45 to 2.67 bytes a byte are from the first 44 s, in which the sweep has about nine tenths of its pace, and from a lap that rewrites the map 3.5 times too often. With a whole lap, on 512 GiB and up to the 66th second, it is 2.50.
+- **A cold read takes 1.86 to 2.18 times the disk's own.** A round trip to nbdkit's null server takes 62 us, and the page, read beside the data, adds 26 to 38. With those two alone it would be 1.8 to 1.9. The node adds 8 to 42 us.
 - While the sweep catches up, p50 is 2.4 ms where it was 1.6. Arrears could be spread over a longer time.
 - "Any free slot" was not built, since the swept store beats format 6 with a database's traffic. That was measured on 1 and 2 GiB only.
-- That a full volume needs under 3% more than its size rests on arithmetic: 0.8% for the log, 0.35% for its slots, up to 0.7% for the map, and 0.8% while it is put in order.
+- A forged volume's files were 1.35 to 1.46% longer than it and its versions' differences. That one which is being put in order stays under 3% rests on arithmetic: its map takes up to 0.7%, and the window 0.8%.

@@ -60,7 +60,7 @@ The rest are single runs on that overloaded machine.
 
 ## The check
 
-The store's `tests/faults.rs` runs every record against format 6's `Contents`, on a disk that reorders, tears, rots, fills up, refuses syncs and dies. Of 9,000 seeds, with 140,000 crashes and 550,000 visits, none loses anything. With one, 1267, the store never sleeps, which is not explained yet.
+The store's `tests/faults.rs` runs every record against format 6's `Contents`, on a disk that reorders, tears, rots, fills up, refuses syncs and dies. Of 9,000 seeds, with 140,000 crashes and 550,000 visits, none loses anything. With one, 1267, the store never slept, which was not explained. That seed passes now, among 4,500 more with 70,000 crashes.
 Each of the eight rules in `rules.rs`, broken by itself, fails within 300 seeds. It found four mistakes of design:
 
 - **A replay is not the run.** Whether a write displaces an older one, or only hides it, depends on where buckets have split. So after a start a hidden write could hold a zone that had been used again, and free it a second time. A start now gives each zone to the last stretch that had it.
