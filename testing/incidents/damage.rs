@@ -245,7 +245,8 @@ fn a_damaged_block_of_metadata_costs_no_lone_write_and_is_mended_and_reported() 
 #[test]
 fn damage_to_the_last_commit_costs_only_that_block_and_is_reported() {
     // The node rests 50 ms after a commit, and then vouches for it. It must be killed before that.
-    let pair = depot().config("peer_search = '100ms'").start();
+    // And the memo must not carry that commit, as it would a small one, or the block is simply mended.
+    let pair = depot().config("peer_search = '100ms'").config("carry_per_day = '0'").start();
     pair.b.stop();
     let mut record = Record::written(&pair.a, 0..64);
     wait_until("a kill has left the last commit without a voucher", || {
