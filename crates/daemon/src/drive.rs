@@ -32,10 +32,6 @@ impl Drive {
         self.failure.is_some()
     }
 
-    pub(super) fn outstanding(&self) -> usize {
-        self.engine.as_ref().map_or(0, Engine::outstanding)
-    }
-
     pub(super) fn queue(&mut self, id: OpId, op: Op) {
         match &mut self.engine {
             Some(engine) if self.failure.is_none() => engine.queue(id, op),

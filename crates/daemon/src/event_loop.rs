@@ -51,7 +51,7 @@ use super::place::DISPLACED;
 use super::ports::Ports;
 use super::resync_rate::ResyncRate;
 use super::scrub::ScrubSaver;
-use super::waiter::{FirstNews, Waiter};
+use super::waiter::Waiter;
 use super::{notices, token};
 use crate::service::ServiceDriver;
 
@@ -273,9 +273,7 @@ impl EventLoop {
         loop {
             let timeout = deadline.saturating_sub(self.now());
             self.waiter.note_load(self.node.writes_in_flight(), self.node.is_reading());
-            let first_news = self.first_news();
-            let gathered =
-                self.waiter.wait(&mut self.poll, timeout, first_news).and_then(|()| self.gather());
+            let gathered = self.waiter.wait(&mut self.poll, timeout).and_then(|()| self.gather());
             let now = gathered.context("cannot wait for events")?;
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
@@ -300,14 +298,6 @@ impl EventLoop {
                     deadline = deadline.min(until)
                 }
             }
-        }
-    }
-
-    fn first_news(&self) -> FirstNews {
-        match self.disk.outstanding() {
-            0 if self.node.has_unawaited_save() => FirstNews::Unawaited,
-            1 if self.memo.has_news_soon() => FirstNews::OneOfTwo,
-            _ => FirstNews::Awaited,
         }
     }
 

@@ -15,7 +15,7 @@ use mio::Waker;
 use twinvol_admin::report::health::{Finding, MEMO_SLOW};
 use twinvol_admin::report::latency::Histogram;
 use twinvol_host::directory::memo::{Lease, MemoFile, Pace, Written};
-use twinvol_host::system::{news, vigil};
+use twinvol_host::system::vigil;
 use twinvol_memo_file::Saver;
 use twinvol_mirror::{Event, SaveId};
 
@@ -24,7 +24,6 @@ const RETRY: Duration = Duration::from_millis(200);
 const GLANCE: Duration = Duration::from_secs(1);
 /// Far less than the node waits for a sync. It has a turn every 100 ms meanwhile, in which this is noticed.
 const OVERDUE: Duration = Duration::from_millis(50);
-const QUICK: Duration = Duration::from_millis(1);
 const UNPOISONED: &str = "nothing panics with it";
 
 struct Queue {
@@ -45,8 +44,6 @@ struct Shared {
     lease: Arc<Lease>,
     /// For the first thread, while it keeps the [`vigil`].
     is_called: AtomicBool,
-    /// The last save was.
-    was_quick: AtomicBool,
     news: Sender<Event>,
     waker: Arc<Waker>,
 }
@@ -67,15 +64,7 @@ impl MemoWriter {
         let (saver, pace) = (Saver::new(file.found()), Pace::default());
         let queue = Queue { saver, written: None, unwritten: None, overdue_at: None, pace }.into();
         let (file, is_called) = (file.into(), false.into());
-        let shared = Arc::new(Shared {
-            queue,
-            file,
-            lease,
-            is_called,
-            was_quick: false.into(),
-            news: sender,
-            waker,
-        });
+        let shared = Arc::new(Shared { queue, file, lease, is_called, news: sender, waker });
         let named = |name: &str| thread::Builder::new().name(name.into());
         let its = shared.clone();
         let first = named("memo-sync").spawn(move || its.save())?.thread().clone();
@@ -121,11 +110,6 @@ impl MemoWriter {
         self.awaited.is_none()
     }
 
-    /// A save is under way, on a disk that is quick.
-    pub(super) fn has_news_soon(&self) -> bool {
-        !self.is_idle() && self.shared.was_quick.load(Relaxed)
-    }
-
     fn call_second_if_overdue(&self) {
         let is_overdue = |queue: MutexGuard<Queue>| {
             queue.unwritten.is_some() && queue.overdue_at.is_some_and(|at| Instant::now() >= at)
@@ -164,8 +148,7 @@ impl Shared {
                 let _ = self.waker.wake();
             }
             if self.sync(began) || has_written {
-                self.was_quick.store(began.elapsed() < QUICK, Relaxed);
-                let _ = news::announce(&self.waker);
+                let _ = self.waker.wake();
             } else {
                 let _the_next_write_reports_it = self.lease.close_in_lull();
             }

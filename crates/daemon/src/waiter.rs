@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Events, Poll};
 use twinvol_host::system::clock::Moment;
-use twinvol_host::system::news;
 use twinvol_host::system::vigil::{self, Courtesy, Yields};
 
 /// With fewer cores than this, the core is better left to the client and to the kernel's workers.
@@ -25,9 +24,6 @@ const FOR_A_REQUEST: u32 = 3;
 /// third to its CPU time, and take only a fifth off its wait.
 const LONG_BREAK: Duration = Duration::from_millis(3);
 
-/// The news of a commit waits no longer than this for that of its save, or the other way round.
-const FOR_BOTH: Duration = Duration::from_millis(4);
-
 /// Writes in flight, on average.
 const CROWD: f32 = 4.0;
 /// For a slow yield it only sleeps, this many times as long.
@@ -37,15 +33,6 @@ const REMITTED: Duration = Duration::from_secs(1);
 const LONGEST_ABSTINENCE: Duration = Duration::from_secs(2);
 
 const EVENTS_PER_LOOK: usize = 256;
-
-/// What the disk's or the memo's thread will next have to say.
-#[derive(Clone, Copy)]
-pub(super) enum FirstNews {
-    Awaited,
-    /// A commit and a save are about to end, and a reply waits for both.
-    OneOfTwo,
-    Unawaited,
-}
 
 pub(super) struct Waiter {
     events: Events,
@@ -135,12 +122,7 @@ impl Waiter {
         if is_worth_it { longest } else { Duration::ZERO }
     }
 
-    pub(super) fn wait(
-        &mut self,
-        poll: &mut Poll,
-        timeout: Duration,
-        first_news: FirstNews,
-    ) -> io::Result<()> {
+    pub(super) fn wait(&mut self, poll: &mut Poll, timeout: Duration) -> io::Result<()> {
         let start = Instant::now();
         if let Some(took) = vigil::take_slow_yield() {
             let until = self.only_sleeps_until.max(start) + took.min(REMITTED) * ABSTINENCE;
@@ -163,17 +145,8 @@ impl Waiter {
             && let Some(left) = timeout.checked_sub(start.elapsed())
         {
             vigil::keep(false);
-            let may_wait = match first_news {
-                FirstNews::OneOfTwo if self.has_requests && !self.is_crowded() => {
-                    Some(FOR_BOTH.min(left))
-                }
-                FirstNews::Unawaited if !self.has_requests => Some(left),
-                _ => None,
-            };
-            news::sleep_through_next(may_wait.is_some());
             // A sleep is rounded up to whole milliseconds, so a near deadline does not spin.
-            self.look(poll, may_wait.unwrap_or(left))?;
-            news::sleep_through_next(false);
+            self.look(poll, left)?;
         }
         vigil::keep(keeps_vigil);
         let usual = &mut self.usual_waits[usize::from(self.has_requests)];

@@ -12,7 +12,7 @@ use twinvol_mirror::{Config, Identity};
 use twinvol_store::Tuning;
 
 use super::*;
-use crate::waiter::{FirstNews, Waiter};
+use crate::waiter::Waiter;
 
 const WRITE: u16 = 1;
 const DISC: u16 = 2;
@@ -67,7 +67,7 @@ impl Scene {
     }
 
     fn look(&mut self) {
-        self.waiter.wait(&mut self.poll, Duration::from_millis(2), FirstNews::Awaited).unwrap();
+        self.waiter.wait(&mut self.poll, Duration::from_millis(2)).unwrap();
         let (events, quiet) = self.waiter.events();
         events.for_each(|event| self.client.note_readiness(event, quiet));
     }

@@ -19,7 +19,7 @@ use super::choice::DiskEngine;
 use super::job::{Job, Kind};
 use super::ring::{self, Ring};
 use super::syncs::Syncs;
-use crate::system::{memory, news, vigil};
+use crate::system::{memory, vigil};
 
 /// For each [`Kind`], so that none waits for another.
 const MOST_AT_WORK: usize = 8;
@@ -133,12 +133,8 @@ impl Engine {
         queue.asleep.last().filter(|_| queue.lacks_threads()).inspect(|thread| thread.unpark());
     }
 
-    pub fn outstanding(&self) -> usize {
-        self.outstanding + self.queued.len()
-    }
-
     pub fn is_idle(&self) -> bool {
-        self.outstanding() == 0
+        self.outstanding == 0 && self.queued.is_empty()
     }
 
     /// Frees the buffers that were not needed since the last call.
@@ -246,7 +242,7 @@ impl Tools {
         }
         drop(queue);
         if is_news {
-            news::announce(&self.waker).expect("an eventfd takes every write");
+            self.waker.wake().expect("an eventfd takes every write");
         }
     }
 

@@ -5,7 +5,6 @@ pub mod clock;
 pub mod lifeline;
 pub mod memory;
 pub mod net;
-pub mod news;
 pub mod on_call;
 pub mod priority;
 pub mod process;

@@ -71,10 +71,6 @@ impl<'a> Durability<'a> {
         self.memo.saves.outstanding()
     }
 
-    pub(crate) fn memo_only_trails(self) -> bool {
-        self.memo.saves.only_trails()
-    }
-
     pub(crate) fn memo_is_late(self) -> bool {
         self.memo.saves.is_late()
     }

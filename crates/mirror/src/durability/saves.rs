@@ -25,8 +25,6 @@ pub(crate) struct Saves {
     /// Replies have stopped waiting for these.
     waived: SaveId,
     saved_at: Duration,
-    /// The last that nobody has asked for. Its news may come late, so it is not timed.
-    trailing: SaveId,
     /// How long one takes, from when the one before it has ended.
     pub(super) take: Median,
 }
@@ -40,9 +38,7 @@ impl Saves {
 
     pub(crate) fn saved(&mut self, save: SaveId) {
         self.saved = self.saved.max(save);
-        if let Some(&(_, since)) = self.handed.iter().find(|&&(handed, _)| handed == save)
-            && save != self.trailing
-        {
+        if let Some(&(_, since)) = self.handed.iter().find(|&&(handed, _)| handed == save) {
             self.take.add(self.clock - since.max(self.saved_at));
         }
         self.saved_at = self.clock;
@@ -64,16 +60,13 @@ impl Saves {
         SaveId(self.last.0 + 1)
     }
 
-    pub(super) fn hand_over(&mut self, is_awaited: bool) -> SaveId {
+    pub(super) fn hand_over(&mut self) -> SaveId {
         // Those that are overdue count as one, however long the driver takes.
         while self.handed.get(1).is_some_and(|&(_, since)| self.clock >= since + PATIENCE) {
             let (_, since) = self.handed.pop_front().expect("it was just seen");
             self.handed[0].1 = since;
         }
         self.last = self.next();
-        if !is_awaited {
-            self.trailing = self.last;
-        }
         self.handed.push_back((self.last, self.clock));
         self.waive_what_is_overdue();
         self.last
@@ -94,10 +87,6 @@ impl Saves {
 
     pub(super) fn outstanding(&self) -> u64 {
         self.last.0 - self.saved.0
-    }
-
-    pub(super) fn only_trails(&self) -> bool {
-        self.outstanding() == 1 && self.last == self.trailing && !self.is_late()
     }
 
     pub(super) fn is_late(&self) -> bool {

@@ -202,10 +202,9 @@ impl Saving {
     }
 
     pub(crate) fn hand_over(&mut self, now: Duration, durable: Ticket) -> Option<Save> {
-        let is_awaited = self.is_save_due;
         self.is_save_due |= self.trails_until.take_if(|until| now >= *until).is_some();
         let note = self.committed.as_ref().filter(|_| std::mem::take(&mut self.is_save_due))?;
-        let save = self.saves.hand_over(is_awaited);
+        let save = self.saves.hand_over();
         if self.awaited_note.take_if(|awaited| *awaited <= note.number).is_some() {
             self.awaited_save = save;
         }
