@@ -19,6 +19,10 @@ const MIN_CORES: usize = 4;
 const MIN_CORES_FOR_VIGIL: usize = 8;
 /// It looks so many times as long for the end of a request, since that is sure to come.
 const FOR_A_REQUEST: u32 = 3;
+const SHORT_LOOK: Duration = Duration::from_micros(200);
+/// With cores for a vigil, it also looks while a database works on its next commit. That takes 30% off
+/// such a write, and four times the CPU. See journal/wake-ups.md.
+const LONG_LOOK: Duration = Duration::from_millis(1);
 
 /// With such breaks between requests, every thread is asleep when one comes. Looking would then add a
 /// third to its CPU time, and take only a fifth off its wait.
@@ -42,8 +46,8 @@ pub(super) struct Waiter {
     looked: Duration,
     /// The same before the last look. So what `events` report happened after it.
     quiet: Duration,
-    /// The longest that it looks before it sleeps.
-    busy_poll: Duration,
+    /// The longest that it looks before it sleeps, without requests in flight and with some.
+    longest_looks: [Duration; 2],
     /// The operator has set that, and so wants it to look under any load.
     looks_under_any_load: bool,
     /// Moving averages, without requests in flight and with some. While waits are long, or the scheduler
@@ -67,7 +71,7 @@ impl Waiter {
             origin,
             looked: Duration::ZERO,
             quiet: Duration::ZERO,
-            busy_poll: Duration::ZERO,
+            longest_looks: Default::default(),
             looks_under_any_load: false,
             usual_waits: Default::default(),
             only_sleeps_until: Instant::now(),
@@ -83,10 +87,14 @@ impl Waiter {
     }
 
     pub(super) fn set_busy_poll(&mut self, busy_poll: Option<Duration>) {
-        let default = Duration::from_micros(if self.cores < MIN_CORES { 0 } else { 200 });
-        (self.busy_poll, self.looks_under_any_load) =
-            (busy_poll.unwrap_or(default), busy_poll.is_some());
-        self.usual_waits = [self.busy_poll; 2];
+        let both = |look: Duration| [look, look * FOR_A_REQUEST];
+        self.longest_looks = match busy_poll {
+            Some(look) => both(look),
+            None if self.cores < MIN_CORES => both(Duration::ZERO),
+            None if self.cores < MIN_CORES_FOR_VIGIL => both(SHORT_LOOK),
+            None => [LONG_LOOK; 2],
+        };
+        (self.usual_waits, self.looks_under_any_load) = (self.longest_looks, busy_poll.is_some());
     }
 
     /// What the last wait or look found, and a time before which none of it had happened.
@@ -115,7 +123,7 @@ impl Waiter {
     }
 
     fn time_to_look(&self, has_requests: bool) -> Duration {
-        let longest = self.busy_poll * if has_requests { FOR_A_REQUEST } else { 1 };
+        let longest = self.longest_looks[usize::from(has_requests)];
         let is_worth_it = self.usual_waits[usize::from(has_requests)] < longest
             && (self.looks_under_any_load
                 || !(self.is_crowded() || self.usual_break >= LONG_BREAK));
@@ -150,7 +158,7 @@ impl Waiter {
         }
         vigil::keep(keeps_vigil);
         let usual = &mut self.usual_waits[usize::from(self.has_requests)];
-        *usual = (*usual * 15 + start.elapsed().min(8 * self.busy_poll)) / 16;
+        *usual = (*usual * 15 + start.elapsed().min(8 * self.longest_looks[0])) / 16;
         self.courtesy.show(start.elapsed());
         Ok(())
     }

@@ -98,7 +98,7 @@ pub struct Settings {
     /// 755 us with it, against 634. Choose it only to rule out the kernel's io_uring; where that is
     /// refused, threads are used anyway. See `journal/write-path.md` and `journal/disk-engines.md`.
     pub disk_engine: Option<DiskEngine>,
-    /// Set, it polls under any load. That takes a fifth off a write's median, at 15,000 a second and at 50.
+    /// Set, it polls under any load. That takes a fifth off a write's median at 15,000 a second.
     /// It is off there because the CPU time about doubles, and with fewer than four cores because the client
     /// needs them. Set it where cores are spare. See `journal/lone-write.md` and `journal/wake-ups.md`.
     #[serde(default, with = "humantime_serde")]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use super::priority::{self, SteppedDown};
 
 /// In case the event loop has a long turn, or other work than this thread's.
-const LONGEST_WATCH: Duration = Duration::from_millis(1);
+const LONGEST_WATCH: Duration = Duration::from_millis(3);
 /// A yield that takes this long has given the core to a busy process, for all its turn. A sleeper
 /// would have been let in at once.
 const SLOW_YIELD: Duration = Duration::from_micros(500);
