@@ -46,8 +46,14 @@ With 4 x 32 small writes, no thread is busy for more than 78% of the time. A wri
 | `h1` | Huge pages from the start | 63 (52) | 587 (584) |
 | `p1` | The loop and the disks' threads poll | 70 (33) | 571 (462) |
 | `p1,q1` | And the couriers | 68 (53), at eight cores | 560 (451) |
+| | As it is, on a quiet host | 68 (61) | 634 (597) |
+| `b256` | A turn reads 256 KiB of a client, not 64 | 66 (66) | |
+| `b256,c3000` | That, and lending only from 375 MB/s on | 57 (57) | |
+| `C384` | The courier sends 384 KiB at a time, not 128 | | 643 (590) |
+| `a1` | | | 705 (575) |
+| `a1,C384` | | | 862 (779) |
 
-None was kept. I had expected the memo's second sync to be the limit of the small writes, and it is not.
+None was kept. Longer sends gain only once tmpfs is out of the way, and a heartbeat would wait behind them. I had expected the memo's second sync to be the limit of the small writes, and it is not.
 
 ## Less work for the loop
 

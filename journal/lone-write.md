@@ -52,7 +52,7 @@ So the loop's own ring would gain nothing over polling threads, and ext4 may blo
 All are in the product. Beside the others, the ring took 526 (648) to 481 (587), in nine runs. It is used only in a vigil: alone it gains little, and a real-time node would come to depend on the kernel's ordinary workers.
 A write in a ring outlasts a killed daemon's threads, so it goes through a descriptor that holds a lock, on the memo too.
 
-**The price is up to three cores a node,** while one client writes without a break on a machine with eight or more. **A service with a local client never polls,** since it has real-time priority. It gains only the first row and the last.
+**The price is up to three cores a node,** while one client writes without a break on a machine with eight or more. A service with a local client has real-time priority, and polls only since [wake-ups](wake-ups.md).
 
 In half of the runs one slow yield ended the polling for a while. The first 10 ms of those are now remitted, and each costs a third as much. That was not measured by itself.
 

@@ -21,10 +21,13 @@ seconds, flags = {
     "few": (0.6, f"{a} --connections 1 --rate 500"),
     "calm": (2, f"{a} --connections 1 --rate 50"),
     "even": (1.5, a),
-    "db": (8, f"{a} --traffic database"),
+    "db": (4, f"{a} --traffic database"),
     "twice": (3.2, f"{a} --traffic database --rate 30000"),
     "sat": (1, f"{a} --depth 32"),
-    "big": (1, None),
+    "d16": (0.6, f"{a} --depth 4"),
+    "d48": (0.6, f"{a} --depth 12"),
+    "big": (1, "--rw=randwrite --bs=1m --iodepth=8"),
+    "wal": (1, "--rw=write --bs=24k --thinktime=700"),
 }[load]
 def counts():
     found = []
@@ -44,16 +47,17 @@ def counts():
     return found + [stat[6] * 512 / 1e6, stat[4] - stat[15], stat[15]]
 with tempfile.TemporaryDirectory(dir="/dev/shm") as out:
     before = counts()
-    if load == "big":
-        fio = f"fio --name=j --ioengine=nbd --uri={a} --rw=randwrite --bs=1m --size=2g --iodepth=8 --runtime=1 --output-format=json --output={out}/j"
+    if load in ("big", "wal"):
+        fio = f"fio --name=j --ioengine=nbd --uri={a} {flags} --size=2g --runtime=1 --output-format=json --output={out}/j"
         subprocess.run(fio.split(), capture_output=True, check=True)
         text = open(f"{out}/j").read()
-        shown = "%.0f" % json.loads(text[text.index("{"):])["jobs"][0]["write"]["iops"]
+        it = json.loads(text[text.index("{"):])["jobs"][0]["write"]
+        shown = "%.0f" % (it["iops"] if load == "big" else it["clat_ns"]["percentile"]["50.000000"] / 1000)
     else:
         subprocess.run(f"{build}/twinvol-bench load {flags} --seconds {seconds} --out {out}".split(), capture_output=True, check=True)
         figures = json.load(open(f"{out}/report.json"))["figures"]
         it = {f["measure"]["name"]: f["values"][0] for f in figures[::-1]}
-        shown = f"{it['per second'] / 1000:.0f}k" if load == "sat" else f"{it['p50 us']:.0f}/{it['p99 us']:.0f}"
+        shown = f"{it['per second'] / 1000:.0f}k" if load in ("d16", "d48", "sat") else f"{it['p50 us']:.0f}/{it['p99 us']:.0f}"
         shown += "".join(f"+{f['values'][0]:.0f}" for f in figures if "commits" in f["row"] and f["measure"]["name"] == "p99 us")
 rates = [f"{(now - then) / seconds:.0f}" for now, then in zip(counts(), before)]
 print(load, shown, *(",".join(rates[at:at + 3]) for at in (0, 3, 6)), end="; ")

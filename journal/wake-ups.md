@@ -1,0 +1,35 @@
+# Wake-ups: when a node polls
+
+**Problem.** [Polling](lone-write.md) helped only a client that writes without a break. A depot's service never polled, since it has real-time priority. And pgbench did 0.69 of nbdkit's rate.
+
+Figures are the median (worst) of three alternating runs of [`turns.py`](../experiments/hops), on an idle 32-core AMD EPYC virtual machine with both nodes on one disk.
+
+## A service
+
+A real-time thread that polls starves the kernel's workers and the client on its core. So it now becomes an ordinary thread for as long as it gives way. It still sends no write through a ring, so that it never depends on an ordinary worker.
+[The benchmark](../docs/benchmark.md)'s case `service` times it.
+
+## A database's commits
+
+nbdkit's log shows what pgbench asks for: one write in flight, a flush, and about 0.7 ms of thought. With one client, most writes have 24 KiB. With 16, over half are too large to be carried. The loop looked for only 200 µs, so each write found every thread of both nodes asleep.
+
+| `TVX` | 24 KiB, with breaks of 0.7 ms | p50, µs | Cores of both |
+|---|---|---|---|
+| | Before | 766 (995) | 1.4 (1.7) |
+| `i1000` | The loop looks for 1 ms | 635 (725) | 5.3 (5.4) |
+| `i1000,v3000` | **And the disks' threads for 3 ms, not 1** | 545 (610) | 5.5 (5.6) |
+
+That is kept for machines with eight cores or more, since a sale's wait is what the product is for. Those variants looked for 3 ms during a request, and the product looks for 1 ms, so that a slow disk is not polled for.
+**The price is up to three cores a node from about 500 writes a second.** They are given up to any busy process, and `busy_poll = "200us"` gives the old look.
+
+## A quiet pair
+
+At 50 writes a second, every cache is cold. A write then takes over 1 ms, and costs the pair about 2 ms of CPU time, its idle work included. These are four runs.
+
+| `TVX` | | p50, µs | CPU µs a write |
+|---|---|---|---|
+| | The loop sleeps through the first of a commit and its save, and through a save that nobody waits for | 1,277 (1,520) | 1,980 (2,568) |
+| `n1` | **It wakes for each** | 1,258 (1,531) | 1,982 (2,245) |
+| `p1` | It polls, as with `busy_poll` set. One run, in which the others took 1,054 and 1,075, and 1,658 and 1,555 | 1,118 | 3,037 |
+
+The first spares two turns a node, and was in the product for a while (76e4fc07 and 589c0110). It showed no gain, and was taken out. A node does not poll while its requests are 3 ms or more apart.
