@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use super::Contents;
-use super::bucket::{Answer, Step};
+use super::bucket::{Answer, Run, Step};
 use super::directory::Segment;
 use super::recent::ALL_BLOCKS;
 use crate::entry::overlap;
@@ -77,11 +77,19 @@ impl Contents {
         let swept =
             self.directory.within(ALL_BLOCKS).map(|(it, _)| it.most_apart(pair, &self.versions));
         let steps = self.recent.steps(ALL_BLOCKS).filter(|(step, _)| self.parts(pair, step));
-        let recent = steps.map(|(step, _)| {
-            let in_runs = step.runs.iter().map(|it| self.most_data_in(it.blocks.clone()));
-            step.puts.len() as u64 + in_runs.sum::<u64>()
-        });
+        let recent = steps.map(|(it, _)| it.puts.len() as u64 + self.most_data_in_runs(&it.runs));
         swept.chain(recent).sum::<u64>().min(self.volume_blocks.into())
+    }
+
+    /// In a merge there are a million runs, and each status asks. A step's are then looked up together.
+    fn most_data_in_runs(&self, runs: &[Run]) -> u64 {
+        const FEW_RUNS: u64 = 1 << 14;
+        let together = if self.recent.counts.runs > FEW_RUNS { usize::MAX } else { 1 };
+        let most = |runs: &[Run]| {
+            let around = runs[0].blocks.start..runs[runs.len() - 1].blocks.end;
+            self.most_data_in(around).min(runs.iter().map(|it| it.blocks.len() as u64).sum())
+        };
+        runs.chunks(together).map(most).sum()
     }
 
     /// A version has been dropped, and the sweep may yet free slots of it.

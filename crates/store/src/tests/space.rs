@@ -219,3 +219,12 @@ fn deposits_take_little_more_than_they_need_of_a_disk_that_has_little_left() {
         assert!(rig.disk.image(File::Blocks).allocated.len() < u64::from(first + 2 * step));
     }
 }
+
+#[test]
+fn the_blocks_that_very_many_trims_set_apart_are_counted_before_the_sweep() {
+    let mut rig = Rig::new(1 << 16, Tuning::default());
+    rig.write((0..1000).map(|block| (block, 1)));
+    let copy = rig.store.branch(rig.store.contents().volume());
+    trim(&mut rig, crate::BlockSet::from_iter((0..1 << 16).step_by(2)));
+    assert!((500..=1000).contains(&rig.store.contents().most_apart_from_volume(copy)));
+}
