@@ -152,7 +152,7 @@ impl Depot {
         };
         run(r#"cp -a --sparse=always "$0"/. "$1" && rm -rf "$1"/lost+found"#)?;
         meanwhile()?;
-        run(r#"rm -r "$0"/* && cp -a "$1"/* "$0" && sync -f "$0""#)
+        run(r#"rm -rf "$0"/* && cp -a "$1"/* "$0" && sync -f "$0""#)
     }
 
     /// The rig edits this one file without a sync. What `twinvol` writes, it must sync itself.
