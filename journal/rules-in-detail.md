@@ -299,7 +299,7 @@ Without the memo, during `MEMO_LATE`, and with `attach`, damage to the last comm
   It rejoins by itself once there is room. If the peer has every write in its volume, an operator may `empty` that volume to make room.
 - A backup that is under way is given up if the old blocks that it keeps would make a write fail, or a fetch wait. Its reads then fail.
 - Next, a copy gives up those of its blocks that the loser did not write, if the history proves that the volume has those writes.
-  Only the node without custody (see S9) does so, and only if the other is known to have the whole copy. So one node always keeps it, and on that node a full disk fails writes instead.
+  Only the node whose name sorts last does so, and only if the other is known to have the whole copy. So one node always keeps it, and on that node a full disk fails writes instead.
   A node that has given up such blocks says so in `status`, and reads them as EIO. It never gives up the loser's own blocks.
   Both nodes count those blocks as on one disk, and the keeper says `PEER_BLOCKS_LOST`. Once the volumes are level, and twice those blocks and twice the `reserve` are free, they are fetched again.
 - Then the replica is given up, if the peer is linked and its working disk provably has all of it. The peer's writes are then on one disk again, and both nodes say so. Without the link, the replica stays.

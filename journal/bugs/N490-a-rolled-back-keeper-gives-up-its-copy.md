@@ -1,19 +1,21 @@
 # N490: A keeper that is rolled back gives up its part of a copy too
 
-Status: open
-Found by: reading the fix of [S9](S09-a-waiting-copy-fills-the-disk.md), which brought it.
+Status: fixed
+Found by: reading an attempt at [S9](S09-a-waiting-copy-fills-the-disk.md), which brought it.
 
-## How it shows
+## How it showed
 
 `B` takes custody of a copy. The link is cut, and `B`'s whole machine is rolled back to before that. Both nodes then sell until their disks are full.
 Each gives up the copy's surroundings: 30 of 32 blocks in the simulator. The loser's own blocks stay, and both nodes count the rest as unreadable, but its database can no longer be read.
 
 ## Cause
 
-`custody.rs` says that both may think they have custody, but never neither. That holds through crashes and cuts. But the count of handovers is on the keeper's disk, and an older count is a right to give up.
+`custody.rs` in `experiments/copy-custody.patch` says that both may think they have custody, but never neither. That holds through crashes and cuts. But the count of handovers is on the keeper's disk, and an older count is a right to give up.
 A meeting mends the count, and a restore that the node can see serves nothing alone until an `accept`. By the old rule, which went by the names, a rollback changed nothing.
 
-## Options, none of them built
+## Fix
+
+Handing a copy over was taken out again, before any release. It spared some sales on a full disk, but a promise about the copy got weaker for that. Two other options were not built:
 
 | Option | Cost |
 |---|---|
@@ -24,4 +26,4 @@ Once one node has given its part up, the death of the keeper's disk costs the sa
 
 ## Test
 
-`one_node_keeps_the_whole_copy_if_its_keeper_is_rolled_back_in_a_cut` is expected to fail.
+`one_node_keeps_the_whole_copy_if_either_is_rolled_back_in_a_cut`.

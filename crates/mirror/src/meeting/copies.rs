@@ -25,9 +25,6 @@ pub(super) struct CopiesPart {
     /// Those that were whole, each with its writes, as far as its disk knows.
     #[n(4)]
     pub(super) released_versions: Vec<(CopyId, Tip)>,
-    /// Of the listed copies that have had any; see `versions/custody.rs`.
-    #[cbor(n(5), default)]
-    pub(super) handovers: Vec<(CopyId, u64)>,
 }
 
 /// [`CopiesPart::listed`], once that is checked.
@@ -37,9 +34,7 @@ pub(super) struct Listed(Vec<(Listing, Option<u64>)>);
 impl CopiesPart {
     pub(super) fn new(versions: &Versions) -> CopiesPart {
         let copies = versions.catalogue().copies().iter();
-        let handed_over = copies.clone().filter(|it| it.handovers > 0);
         CopiesPart {
-            handovers: handed_over.map(|it| (it.listing.id, it.handovers)).collect(),
             listed: copies
                 .map(|it| ((&it.listing).into(), it.holes(versions.contents())))
                 .collect(),
@@ -76,11 +71,6 @@ impl CopiesPart {
         for (listing, holes) in &copies {
             require(versions.catalogue().copies().len() <= MAX_LISTED)?;
             versions.learn_copy(listing.clone(), holes.is_some());
-            if let Some(&(id, handovers)) = self.handovers.iter().find(|it| it.0 == listing.id)
-                && versions.catalogue().get(id).is_some_and(|ours| ours.listing == *listing)
-            {
-                versions.hear_of_handovers(id, handovers);
-            }
         }
         for &id in self.released.iter().chain(&ours.released) {
             versions.hear_of_release(id, None);

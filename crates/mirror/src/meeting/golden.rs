@@ -69,7 +69,6 @@ fn hello() -> Hello {
             releases: vec![(CopyId(25), asker())],
             released: vec![CopyId(34)],
             released_versions: vec![(CopyId(62), tip(63))],
-            handovers: vec![(CopyId(64), 65)],
         },
         reuse: ReusePart {
             trails: vec![trail()],

@@ -2,7 +2,6 @@
 
 use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
 
-use super::catalogue::Copy;
 use super::space::{Remedy, Shrinking};
 use super::state::{BRIEFLY, Versions};
 use crate::api::{Act, CopyId, Notice};
@@ -13,14 +12,17 @@ impl Versions {
     /// terabytes of them.
     ///
     /// No file system or database can be read without its surroundings, and two equal disks fill up
-    /// together, perhaps in a cut. So the node with custody always keeps them, and the other gives them
-    /// up only if that one is known to have the copy.
+    /// together, perhaps in a cut. So the first node always keeps them, and the second gives them up
+    /// only if the first is known to have the copy.
     pub(super) fn shrinkable_copy(&self) -> Option<(CopyId, VersionId)> {
-        if self.ledger.peers_disk_is_out {
+        let is_second =
+            self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
+        if !is_second || self.ledger.peers_disk_is_out {
             return None;
         }
-        let is_on_peer = |it: &Copy| !self.has_custody(it) && self.memo().is_on_peer(it.listing.id);
-        let copies = self.catalogue.ordinary().filter(|it| is_on_peer(it) && !it.lacks_map);
+        let is_on_peer = |id| self.memo().is_on_peer(id);
+        let copies =
+            self.catalogue.ordinary().filter(|it| is_on_peer(it.listing.id) && !it.lacks_map);
         let proved = copies.filter(|it| self.history.contains(self.tip(), &it.listing.base));
         let mut proved = proved.filter_map(|it| Some((it.listing.id, it.version?)));
         proved

@@ -34,18 +34,6 @@ pub(crate) enum CopiesMessage {
     /// The sender has branched the second snapshot. Please do the same, and survey the first.
     #[n(7)]
     WantBeside(#[n(0)] CopyId, #[n(1)] CopyId),
-    /// This copy may outgrow the sender's disk. Please take custody of it.
-    #[n(8)]
-    TakeCustody {
-        #[n(0)]
-        copy: CopyId,
-        /// The sender's clients wrote last.
-        #[n(1)]
-        sells: bool,
-    },
-    /// That is durable, and makes so many handovers.
-    #[n(9)]
-    CustodyTaken(#[n(0)] CopyId, #[n(1)] u64),
 }
 
 /// Where a copy differs from the branch, and what its side wrote. It comes in slices.
