@@ -183,6 +183,14 @@ after                          1.46  2.44  3.85  10,142   6.81  49.1  60.8  15,2
                                                           2.95  12.6  22.9  15,606
 after     saturated            56,357/s                   26,604/s; 27,152/s
 cold, warm and the disk's own read in us: 214 185 115 (512 GiB); 243 205 129; 254 222 118; 205 179 94
+
+loaded, release builds; peak MiB on a, and seconds from a crash to the status
+4 TiB, fetched, a copy                    300 0.95 (before); 326 1.70; 305 1.77
+2 TiB, no copy; six, running              97 0.79; 96 1.01, and 197 at a start, which loads the six forged sets
+16,380 GiB, one node, an empty log        136 1.12; 138 1.64; 133 3.74
+such a start of 4 TiB, seven times        0.16 to 0.31 s of CPU, and 0.29 to 1.58 s in all
+sequential reads over fresh, 1 GiB        0.82; twice 1.23 or more; 1.21 after a release
+a trim's slots back, s                    7.6; 21.9 at worst after a burst, whose log of 1.2 GiB was still there
 ```
 
 ## What is open
