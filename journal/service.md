@@ -34,7 +34,7 @@ The kernel sends an unanswered request again only when that request's timer fire
 
 The node fences a process, so each device has a process of its own. The same process reconnects, and a new mount is a new process.
 
-## Measurements
+## The first measurements
 
 The guests were emulated, since this machine's KVM runs no stock kernel, and the host's load was 35 to 50 on 32 cores. There, `systemctl daemon-reload` takes 5 s.
 
@@ -47,9 +47,39 @@ The guests were emulated, since this machine's KVM runs no stock kernel, and the
 | A pause of 40 s, and a stop of 40 s | No error | None. 42 and 45 s without a sale |
 | A dead seller | 30 s | The takeover began at 30 s. The first sale came at 40 s |
 
-**So neither 2 s nor 3 s has been seen met.** In one restart of 4.7 s, 3.1 s passed before the new daemon had opened its store, and 1.3 s more until it had a link.
+So neither 2 s nor 3 s was met then. In one restart of 4.7 s, 3.1 s passed before the new daemon had opened its store, and 1.3 s more until it had a link.
 Without emulation, and without the kernel's client, a kill, the unit's 0.5 s and a first write took 0.62 to 0.67 s in five runs, on a nearly empty store. The kernel's timer should add up to a second.
 With the peer away it took 2.56 to 2.59 s, since a node first looks for its peer for 2 s. In a cut the pause may therefore pass 3 s on any hardware, as it will with a store that is slow to open.
+
+## Shortening the pause and the move
+
+The guests' logs showed where a restart went. systemd set up the unit's sandbox three times: for a check of `fstab` that the daemon makes anyway, for the daemon, and for a shell that delayed the restart of a failed one.
+And the TLS library seeded itself by timing the processor, which takes 70 ms natively and 1.7 s emulated.
+
+| One pair of guests, six faults each, in one run each | Median pause | Range | The host's load |
+|---|---|---|---|
+| Before | 5.6 s | 4.9 to 6.1 | 66 |
+| Only the unit with one process | 2.8 s | 2.1 to 3.3 | 92 |
+| Only the seed from the kernel | 3.7 s | 2.9 to 4.8 | 79 |
+| **Both** | 2.2 s | 2.0 to 2.5 | 60 |
+| **Both** | 2.9 s | 2.6 to 3.8 | 96 |
+
+The two gains add up to more than the whole, so the host's noise is about a second. The builds also differ by half an hour of other work.
+`cargo install --git` ignores `.cargo/config.toml`, so that build still times the processor.
+
+A move started `systemctl` twice to list the units' dependents, and `ip` twice. It now asks systemd only if the mount is busy, and uses netlink. That took the median of four moves from 3.4 to 2.1 s.
+
+**The guests became faster too,** by a clock that is cheap to read, four levels of page tables, and `mitigations=off`. Every row of this section has those. The first measurements had not, so they cannot be compared with these.
+
+[The current figures](../docs/service.md#how-long-it-takes) meet both targets by the median, and not in every run. What is left of one pause of 2.6 s: 0.6 s until systemd starts the daemon again, 1.5 s for the sandbox and the store, and 0.5 s for the link.
+Neither target has been timed without emulation. User-mode Linux was no better: it starts a process in 44 ms, where the emulator takes 55.
+
+In a cut the pause is 3.5 to 3.9 s, of which 2 s is the search for the peer. That stays, since it is what stops a seller that was taken over before it writes.
+
+## The upgrade from 0.1.0, once under systemd
+
+Two guests were set up by 0.1.0's package and guide, with PostgreSQL on a mount in `fstab`. They followed today's guide, with a till selling. Installing restarted nothing, and the seller's restart stopped sales for 11 s.
+The mount then became a service, that moved twice, and `apt remove` on the seller handed it over. None of 1,873 sales was missing.
 
 ## What was wrong at first
 
