@@ -79,8 +79,38 @@ The first three columns are single runs of dev builds on an overloaded machine. 
 | Its peak memory, MiB | 745 | 616 | 615 | 480 |
 | After a second cut | 1,542 | 663 | 768 | 633 |
 
+## Third step: cheaper slices
+
+At 18 million, a chunk's marks are sorted lists, and merging two costs a wrongly guessed branch for every other block. In microseconds, for 17,600 blocks against 35,000, at best of eight:
+
+| | Roaring's | Others |
+|---|---|---|
+| Intersection | 240 | **60 through a table of bits** |
+| Subtraction | 211 to 255 | **112 by way of that**; 130 on the saved bytes |
+| Union | 273 to 318 | 235 through bits; 166 on the saved bytes, from both ends |
+
+The two in bold were kept. The union would have needed a parser of Roaring's format, for 0.1 s of a first meeting. Dense chunks are now also searched for runs by the word, and sampled by position.
+
+**These did not show at 18 million:** a divergence took 1.30 s to its first claim, against 1.08 on another day. At 500 million it took 1.21 against 1.35, and 1.19 against 1.63 after a second cut. They were not timed alternately, or apart.
+
+## Long merges
+
+A merge of 500 million had not ended after 395 s. With slices of up to 8,192 blocks, logged a bucket at a time, it took 63 s on a quiet machine, and 18 million took 5.6. But writes waited for up to 195 and 306 ms.
+A client that printed the time of each slow request found the causes. My first guess, the switch itself, was wrong.
+
+| Cause | Change | Longest wait by itself, in single runs at a load of 60 to 120 |
+|---|---|---|
+| Records need no room, so the merge took all that the log and the map grew by | It waits until writes have room, as marks do | At 18 million, from 334 to 68 ms |
+| A write takes a dozen turns, and each had a whole slice in it | Slices halve after a turn of over 1 ms | At 140 million, from dozens of 100 to 250 ms in ten seconds, to two of over 100 in two minutes |
+| The commits made during a dump were appended in one write | They follow it in frames | Turns of 60 ms of CPU, twice a minute, no longer showed |
+| `status` looked up each of a million unswept runs | It looks up a step's together | Three turns of 55 to 96 ms after the switch; one of 66 is left, and is not traced |
+
+With all four, on a busy machine, the longest write was 47 (52) ms at 18 million, and 50 (73) at 500 million, which took 62 (103) s. Without the second and fourth, one dev build had held a write for 3.2 s.
+
+The frames were first as short as a dump's own, so that the simulator and the store's model made many, and both passed. One test of damage then found its log already swept, with nothing to damage. They are now 256 KiB, as other appends are.
+
 ## What is left
 
 - The first fetch still follows all marks: 1.1 to 1.4 s in a divergence, and up to 2.4 s after a second cut. Unions of sorted lists are the largest part. Fetching earlier would put data into the replica that its tip does not name.
 - Those stores have marks, but no map. A full one's own memory comes on top. And a second long cut after half a fetch makes five different sets, of 128 MiB each. Only parking live sets would bound that.
-- A merge at 500 million was stopped after 395 s on a busy machine. It had taken 470 MiB after three minutes, and its waits are unknown.
+- The mended merge has been timed only on a busy machine.

@@ -34,15 +34,50 @@ Connected, p99 was 5 to 6 ms. So on this disk 0.8 of the spare rate costs nearly
 - **1 and 3 first halved the rate** beside other pairs: 78 MiB/s idle and 54 loaded, against 186 and 105. Two causes were found by reading. A large batch overdraws the machine's budget, which the sender takes for a reason to slow down. And the look ahead ran again in each turn of a wait.
   Batches now stay small once the budget has held one back. The fixed build was timed only without neighbours.
 - `full --power --cases diverged --blocks 350000 --real 350000 --rate 500` split the pair about a second into the fetch that follows the second power loss, for a slow peer. The nodes met again within 0.2 s, but the run ended before reading back.
-  The guess was a window of 16 MiB on those slow disks, so batches now stay small once one has taken 100 ms. It happened again in the same way, and the cause is unknown.
+  The guess was a window of 16 MiB on those slow disks, so batches now stay small once one has taken 100 ms. It happened again in the same way: the cause was [N430](bugs/N430-writes-starve-after-a-restart.md). With that fixed, 550,000 a side passed.
 - fio's reads in order starved its writes, so a fill seemed to do twice the disk's rate. Both streams are now held to their mean.
 
-## Fetched blocks are written twice
+## Deposits
 
-They go to the log, and the sweep copies them to their slots. It lags by 15 s, so a short fill does not pay for that: 1 GiB went at 702 MiB/s, but 7.6 GiB at about 345. That is one run, timed from a trace, and the source's own sweep shared the disk.
+Fetched blocks were written twice: they went to the log, and the sweep copied them to their slots. It lags by 15 s, so a short fill does not pay for that: 1 GiB went at 702 MiB/s, but 7.6 GiB at about 345. That is one run, timed from a trace, and the source's own sweep shared the disk.
 
-Writing them straight to slots needs no change of format. The store would write them to free slots, and a visit would enter those in its pages, and log their leaving `Missing` together with its `Swept`. Three things make that delicate, and it was not built:
+Writing them straight to slots needs no change of format. The store would write them to free slots, and a visit would enter those in its pages, and log their leaving `Missing` together with its `Swept`. Three things make that delicate:
 
 - Such a visit must be given up if the replica is set aside, branched or marked again meanwhile.
 - It must not overwrite what the new blocks displace, since a crash brings that back.
 - It rewrites a segment, so a resync of few blocks in each must stay with the log.
+
+That was then built, as *deposits*. Their first step of growth was too large for a nearly full disk ([N431](bugs/N431-deposits-take-the-last-room.md)).
+
+| One build, MiB/s | Through the log | Deposits |
+|---|---|---|
+| Beside 15,000 writes/s; three runs each, alternately | 129 (121), p99 11.5 ms | 131 (87), p99 12.1 ms |
+| Filling 3.8 GiB; one run and three | 766 | 711 (669) |
+
+**I expected them to shorten the clients' commits, and no run shows a gain.** All of these end before the sweep's second write begins. Deposits stay because they halve what a long resync writes, but no fill of over 15 s was timed with them.
+
+## What limits a resync under load now
+
+| Lots under way | MiB/s | p50, ms | p99, ms |
+|---|---|---|---|
+| Connected | | | 3.3 to 4.5 |
+| 1 | 34 | 4.1 | 7.5 |
+| As the pacer chooses, about 6 | 131 | 6.1 | 12.1 |
+| 16 | 213 | 12.0 | 19.5 |
+| 36 | 222 | 14.3 | 29.6 |
+| 72 | 213 | 19.1 | 39.5 |
+| 36, with the target on tmpfs | 376 | 7.5 | 14.3 |
+
+- **Next to no fetch already doubles p99.** Until the switch, the leader sends a write only once it is durable, so the two disks work in turn. No pace can meet that target. Sending sooner would let a replica get ahead of its source, and replying sooner would break G6.
+- **No window gets past 0.6 of fio,** and beyond 16 only the latency grows. With the target in memory the same window gives 70% more, so the queue is in the one disk that both nodes share.
+- More and smaller batches were slower for the clients at the same rate. A sync of the deposits for each 2 MiB, and not 8, was a little better in one run, which is too few to act on.
+
+So the pacer stays between the two targets, and misses both. Its p99 is 4.2 times the connected one, where 7964bc4c had 2.2 on another day. The two were not run alternately, and the difference is not explained: without deposits it is 3.0.
+
+## The pacer's mends
+
+1. **Writes that outlast an epoch count.** Once all took over 100 ms it saw none, and sped up.
+2. **A long queue slows it down,** since a probe is too short to see one go.
+3. **Such a queue also suspends the block for every four writes.** In the storm, two pairs with a full core waited over a second. A probe had presumably taken their queue for the usual.
+
+Each has a unit test, and none was timed. A cap at twice the mean from before the cut was considered, but that is what a resync's write takes anyway.
