@@ -26,6 +26,9 @@ pub(super) fn empty(stage: &Stage, cast: &Cast) -> Result<()> {
     let fill = |client: &mut Client, byte| {
         (0..CHUNKS).try_for_each(|n| client.write(n << 20, &vec![byte; CHUNK_BYTES]))
     };
+    // Or the log would grow with the burst, and later give back enough for the other version.
+    let disk = &stage.depot.disks[node];
+    stage.recorder.event(What::DiskFault(node), || disk.fill_leaving((CHUNKS * 3 / 2) << 20))?;
     let mut holder = stage.client(node)?;
     fill(&mut holder, CACHED)?;
     stage.linger(200..300);
@@ -33,7 +36,6 @@ pub(super) fn empty(stage: &Stage, cast: &Cast) -> Result<()> {
     let mut seller = stage.client(other)?;
     fill(&mut seller, SOLD)?;
     seller.disconnect()?;
-    let disk = &stage.depot.disks[node];
     stage.recorder.event(What::DiskFault(node), || disk.fill_leaving(32 << 20))?;
     stage.heal();
     stage.insist(Promise::Settles, "the node to say that its disk is full", || {
