@@ -124,7 +124,8 @@ What else it showed, none of which is fixed:
 - **Two nodes gained over four generations for each split,** at most 4.27. That one had diverged.
 - **A node took 27% of its core before the storm, where the first design took 9%,** and the median p99 was 17.5 ms against 2.8. These were other hosts, and that design's
   rehearsals had 16 and 38 ms.
-- **A node is not idle just after its load.** The scrub and the sweep are the likely reasons.
+- **A node is not idle just after its load.** On one machine, such a node took 1.7% of a core with the scrub, and 1.4% without. It was still writing 45 s later,
+  as the sweep emptied its log.
 
 ## Can it fail?
 
