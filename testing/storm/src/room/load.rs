@@ -48,6 +48,15 @@ pub(super) struct Load<'a> {
     pub has_diverged: &'a AtomicBool,
 }
 
+/// Dated when it is seen. The load ends only when its next request is due, which may be seconds later.
+struct Break(Duration, nbd::Error);
+
+impl From<nbd::Error> for Break {
+    fn from(error: nbd::Error) -> Break {
+        Break(twinvol_load::now(), error)
+    }
+}
+
 impl Load<'_> {
     fn writers(&self) -> usize {
         1 + usize::from(self.role.both_write())
@@ -86,12 +95,14 @@ impl Load<'_> {
             let flight = Flight::new(self.content);
             let ended = keep_pace(pace, &mut client, &flight, &mut till, |exchange| {
                 self.take(&mut record, &exchange);
-                nbd::Result::Ok(())
+                Ok(())
             });
             flight.give_up(Outcome::Lost).iter().for_each(|lost| self.take(&mut record, lost));
             match ended {
                 Ok(()) => self.clock.sleep_until(span.end),
-                Err(error) => record.breaks.push((self.clock.now(), error.to_string())),
+                Err(Break(at, error)) => {
+                    record.breaks.push((self.clock.of_load(at), error.to_string()))
+                }
             }
         }
         record
