@@ -127,6 +127,26 @@ What else it showed, none of which is fixed:
 - **A node is not idle just after its load.** On one machine, such a node took 1.7% of a core with the scrub, and 1.4% without. It was still writing 45 s later,
   as the sweep emptied its log.
 
+## On one machine, on the second design
+
+[The manual](../docs/storm.md#on-one-machine) has the conditions, and [cheap-nodes.md](cheap-nodes.md#cpu-and-threads-on-the-second-design) what was tried against the cost.
+
+**[310 pairs on tmpfs](storm-runs/310-pairs-tmpfs.md)** took 1,117 µs a write, from 1,640, and 78% of the machine, from 83%. The latter counts the time that the host withheld.
+Latency was far worse than the 174 ms of an earlier run, and worst *before* the first cut, which makes its ratio for resyncs meaningless. The probe's own thread once stood still for 2 s.
+The stores were then growing towards 28 GiB of memory that the machine had never touched, on a crowded host. That is a guess, and a regression is not ruled out.
+The ten uncut pairs split 30 times, and the probes explain 6. Two probes on 32 cores do not see a stall of one core.
+
+**[310 pairs on the disk](storm-runs/310-pairs-disk.md)** were meant to leave it half idle, at a tenth of the load. They did not. It took up to 48,000 writes a second for the clients' 1,500,
+and was 97% busy throughout; alone, it makes 76,000. A write that a lull follows also costs each node a trailing memo, a commit that vouches for it, and two superblocks.
+
+That run **failed**, with two connections that broke for no known reason. The mistake was the storm's. Node 243a was due to lose its power at 54.0 s, and 287a to be killed after 109.6 s.
+The storm dated each break by its client's next request, at 56.9 and 111.9 s, and allows 2 s. Those clients made 1.5 requests a second.
+16 pairs at 4 writes a second in all showed five such breaches, and none once a break was dated when it is seen. The large run was not repeated.
+At so low a rate a second writer may never write alone, which the storm still reports as `NotHeld`.
+
+**[31 pairs on the disk](storm-runs/31-pairs-disk.md)** made 11,000 to 21,000 writes a second, with their neighbours', on a disk that manages 51,000. They met the targets for one writer.
+Every pair missed the one for resyncs, at 24 ms against 4.3. The report's CPU of the machine is mostly the neighbours'.
+
 ## Can it fail?
 
 Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,
