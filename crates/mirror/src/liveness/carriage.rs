@@ -15,6 +15,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(12);
 /// A link is lossy if it has had to make good a loss so many times within this time.
 const LOSSES: usize = 3;
 const LOSSES_COUNT_FOR: Duration = Duration::from_millis(1200);
+const LOSS_IS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Carriage {
@@ -132,6 +133,11 @@ impl Carriage {
 
     pub(crate) fn is_lossy(&self, now: Duration) -> bool {
         now < self.losses[0]
+    }
+
+    pub(crate) fn has_lost_lately(&self, now: Duration) -> bool {
+        let last = self.losses[LOSSES - 1];
+        !last.is_zero() && now + LOSSES_COUNT_FOR < last + LOSS_IS_REMEMBERED_FOR
     }
 
     /// It is lossy, and the last loss is more recent than that.

@@ -113,9 +113,11 @@ impl Node {
         self.phase.session().is_some_and(|it| it.is_resting)
     }
 
-    /// Those of a rest show whether the link loses packets even without a load.
+    /// Those of a rest show whether the link loses packets even without a load. A node that cannot leave
+    /// such a link pings too, or each of its lost packets might wait for TCP's timer.
     fn next_ping(&self) -> Option<Duration> {
-        let since = self.memory.write_waits_since.filter(|_| self.memory.is_impatient);
+        let pings = self.memory.is_impatient || self.carriage.has_lost_lately(self.parts.out.now);
+        let since = self.memory.write_waits_since.filter(|_| pings);
         let since = since.or(self.is_putting_off_feed().then_some(Duration::ZERO))?;
         Some(since.max(self.timers.pinged_at) + self.periods().ping())
     }
