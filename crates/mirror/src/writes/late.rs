@@ -22,8 +22,9 @@ use crate::wire::Forwarded;
 
 /// Late writes come at the very start of a session. After this long, the leader takes none at all.
 const CONTESTED_FOR: Duration = Duration::from_secs(60);
-/// A forwarded write that has missed more than these is asked about, whatever its blocks.
-const RECENT_WRITES: usize = 1024;
+/// A forwarded write that has missed more than these is asked about, whatever its blocks. After a blip it
+/// has missed the leader's whole backlog, and a question about each write would cost as long again.
+const RECENT_WRITES: usize = 8192;
 
 pub(super) enum Judgement {
     Apply,
