@@ -22,6 +22,9 @@ use crate::reader::{Job, Lookup, Reader};
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, Forwarded, Label, micros};
 
+/// So the oldest writes of a backlog are committed while the rest get their places.
+const MOST_IN_A_TURN: usize = 256;
+
 /// Where writes go now.
 pub(crate) enum Route<'a> {
     /// A feed that is sending its marks has to hear of each lone write.
@@ -83,7 +86,13 @@ impl Writes {
     ) -> Result<(), NoRoom> {
         self.late.expire(out.now);
         self.label = None;
+        let mut started = 0;
         while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
+            if started == MOST_IN_A_TURN {
+                out.goes_on = true;
+                break;
+            }
+            started += 1;
             let mut route = route.of(next);
             let forwards = matches!(route, Route::Forward { .. });
             let has_taken_effect = next.tries.has_taken_effect(versions);
