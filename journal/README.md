@@ -14,6 +14,7 @@ To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md
 - [five-rules](five-rules.md): five more rules, among them a memo apart from the data disk, mend the edges of that design.
 - [possible-losses](possible-losses.md): every server that comes back new or restored is reported, with an alarm of its own.
 - [impatience](impatience.md): the only writer grants short leases and leaves early, so a cut costs 38 ms in place of 737.
+- [way-out](way-out.md): each pulse has its sender's time, which tells a narrow way out from a queue on the way in.
 - [link-timeout](link-timeout.md): 700 ms stays. For the only writer, it is superseded by impatience.
 - [last-disk](last-disk.md): a request with no other disk waits 120 s for a hung one.
 - [merging-by-itself](merging-by-itself.md): what it took for `auto_merge` to need no operator through forty flaps, in the first design.

@@ -1,6 +1,6 @@
 # H3: A bad link or a slow peer holds a write for as long as it lasts
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -92,7 +92,7 @@ A steady writer leaves a link whose round trip exceeds the fair delay. A test th
 That contradicts the requirement that a pair which is slowed to a small part of its speed goes on alone. A link that is 80 ms long delivers the same bytes at the same times as a short one behind a standing queue of 80 ms, so no node can stay on one and leave the other.
 And the lossy link, which must be left, allows three times as many writes. `a_distant_link_is_left_only_if_it_holds_sales_back` now demands that five sales a second stay mirrored, and that a steady writer goes on alone with `PEER_SLOW`.
 
-## What is left
+## The last cases
 
 For the only writer, which is what a depot has, this is fixed by [its impatience](../impatience.md). `the_only_writer_leaves_a_lossy_link_even_with_a_slower_disk` is the lossy case below, and passes. All that follows holds only while both nodes write, or with `patience = "0s"`.
 
@@ -102,14 +102,12 @@ For that reason `health_warns_of_a_link_that_loses_packets` failed 7 of 20 runs 
 A node is late to leave a lossy link. Each quick write earns what it took, which includes its own commit, so a slower disk pays for more of each stall. It used to have to prove that twice, and now rests from the first time, so `a_node_with_a_slower_disk_leaves_a_lossy_link_too` passes.
 The warning's stricter sum could decide this too. That was not built: a peer whose process is short of time looks like a lossy link, and would be left sooner as well.
 
-While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight`, which is expected to fail.
-With one writer the trials are close, and on 2 of 16 other seeds the node had not left after 30 s.
-A trial with so few rounds would ask hardly more of the link than the writes do, so it would also fail on sound links with long buffers. Both nodes have writers here, so each such mistake would be a divergence. That was not built.
+Four more had tests that were expected to fail, and now pass. [way-out](../way-out.md) tells how.
 
-A sound link is still left in two cases, and a pair with writers on both nodes can then diverge. Each has a test that is expected to fail.
-
-- Its buffers hold over 3 s of the peer's writes, which looks like a way out that is backed up: `a_follower_stays_if_the_buffers_hold_over_three_seconds`.
-- A reset cuts short a write that takes the link several seconds, such as 32 MiB at 6 MB/s. A message counts only once it is whole, so that time is not excused: `a_follower_stays_if_a_reset_cuts_a_very_large_write_short`. 4758c70 does the same. A fix needs the driver to report the bytes of unfinished messages.
+- The peer's writes excused a narrow way out: `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight`.
+- Long buffers passed for one: `a_follower_stays_if_the_buffers_hold_over_three_seconds`.
+- A message counted only once it was whole: `a_follower_stays_if_a_reset_cuts_a_very_large_write_short`.
+- The simulated link was narrower than the test thought: `a_sound_link_of_500_kb_a_second_is_never_left`.
 
 ## Cost
 
@@ -123,9 +121,8 @@ A sound link is still left in two cases, and a pair with writers on both nodes c
 - Behind a relay of 30 kB/s that pauses after each piece, the ballast makes the link time out, so trials do not end. The node then goes on alone only after about 27 s, and a write waits up to 6.5 s.
 - A link of over 400 kB/s, or a peer within the fair delay, can still hold one writer to 100 or 50 writes a second with health OK. Those are the lines between slow and sound.
 - A peer whose process stands still for over 150 ms again and again looks like a lossy link. One that did so half of the time, behind a round trip of 4 ms, was left once in a minute.
-- A way out that is backed up by less than 3 s is excused by what comes in, until it is known to be narrow.
+- A way out that is backed up by less than 3 s is excused by what comes in, unless it is narrow.
 - `PEER_LAGS` also shows on a sound link, while a node's writes wait behind its peer's deep queue or for a peer that is short of time. It outlasts its cause by up to 7 s.
-- A sound link of 500 kB/s is left within a minute with 4 of 300 seeds. `a_sound_link_of_500_kb_a_second_is_never_left` is expected to fail.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed

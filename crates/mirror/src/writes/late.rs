@@ -145,3 +145,21 @@ impl Late {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn behind_a_backlog_only_an_overlap_is_asked_about_until_some_of_it_is_forgotten() {
+        let (mut late, mut place) = (Late::default(), FeedPlace::START);
+        let write = Forwarded { is_late: false, seen: Some(place), is_trial: false };
+        let asks =
+            |late: &Late, blocks| matches!(late.judge_forwarded(write, blocks), Judgement::Ask);
+        late.wrote(Some(place.advance()), 0..1);
+        (0..4000).for_each(|_| late.wrote(Some(place.advance()), 5..6));
+        assert!(asks(&late, 0..1) && !asks(&late, 1..2));
+        (0..RECENT_WRITES).for_each(|_| late.wrote(Some(place.advance()), 5..6));
+        assert!(asks(&late, 0..1) && asks(&late, 1..2));
+    }
+}
