@@ -24,6 +24,8 @@ pub(crate) struct Timers {
     pub(crate) stalled_at: Duration,
     /// Until then, a memo that hangs counts as hanging together with the data disk.
     pub(crate) awaits_memo_until: Duration,
+    /// When it last gave up on a slow peer, in order to go on alone.
+    pub(crate) gave_up_at: Option<Duration>,
     /// When the last session ended.
     pub(crate) parted_at: Duration,
     /// A write that finds no room waits until then for the peer, so that the replica can go.

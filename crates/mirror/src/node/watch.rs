@@ -177,11 +177,21 @@ impl Node {
             self.patience.start_afresh();
             if can_serve_alone {
                 self.patience.give_up(now, periods);
+                self.timers.gave_up_at = Some(now);
             }
             self.lose_link(LinkLoss::Stuck);
             (self.timers.grace_until, self.timers.looking_until) = (now, None);
         }
         is_over || self.check_impatience(situation.writes)
+    }
+
+    /// The writes for which it has just given up still wait for the store, or for their client to be
+    /// seen. A meeting now would hold them all over again.
+    pub(super) fn has_yet_to_write_alone(&self) -> bool {
+        self.timers.gave_up_at.is_some_and(|at| {
+            self.parts.out.now < at + self.periods().grace()
+                && self.parts.writes.has_unapplied_from(at)
+        })
     }
 
     /// It has given up more than once in a row, or on a narrow link, so this is no hiccup, and no new try has gone well.

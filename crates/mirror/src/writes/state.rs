@@ -141,6 +141,11 @@ impl Writes {
         self.queue.front().map(|write| write.arrived)
     }
 
+    /// Some write that had arrived by then is still queued or parked.
+    pub(crate) fn has_unapplied_from(&self, time: Duration) -> bool {
+        self.queue.front().into_iter().chain(self.parked.values()).any(|it| it.arrived <= time)
+    }
+
     pub(crate) fn queued_clients(&self) -> impl Iterator<Item = ClientId> {
         self.queue.iter().filter_map(|write| write.origin.client())
     }
