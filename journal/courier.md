@@ -16,6 +16,8 @@ It also takes it back for an error, a new key or a reset, and if the thread has 
 | 4 x 32, thousands a second | 47 (38) | 60 (39), but 60 against 67 in the quiet run |
 | Its CPU seconds a million | 61 (67) | 60 (74) |
 
+Its price is CPU time. In the benchmark, a MiB costs the pair 8.3 (10.2) ms, where 0.1.0 took 4.9 (5.0). Some of that is the newer store's.
+
 ## The roofline
 
 | For 1 MiB | ms | Allows, MiB/s |

@@ -7,7 +7,7 @@ Figures are the median (worst) of three alternating runs of [`turns.py`](../expe
 ## A service
 
 A real-time thread that polls starves the kernel's workers and the client on its core. So it now becomes an ordinary thread for as long as it gives way. It still sends no write through a ring, so that it never depends on an ordinary worker.
-[The benchmark](../docs/benchmark.md)'s case `service` times it.
+In the benchmark's case `service`, a lone write then takes 524 (626) µs, against 473 (554) without that priority. No figure was kept from before the change.
 
 ## A database's commits
 
@@ -21,6 +21,15 @@ nbdkit's log shows what pgbench asks for: one write in flight, a flush, and abou
 
 That is kept for machines with eight cores or more, since a sale's wait is what the product is for. Those variants looked for 3 ms during a request, and the product looks for 1 ms, so that a slow disk is not polled for.
 **The price is up to three cores a node from about 500 writes a second.** They are given up to any busy process, and `busy_poll = "200us"` gives the old look.
+
+I had hoped for 0.85 of nbdkit's rate from that. pgbench does 0.73 (0.70) with one client and 0.75 (0.74) with 16, in runs that did not alternate with the old look. Why it gains so much less than the write does was not traced.
+
+Pairs that poll on the same eight cores give way to each other quickly, so none stops. `many` times that, in memory and at 1,000 writes a second each. Beside busy processes, both looks took the same CPU time.
+
+| Pairs | 200 µs: p50, µs | Cores | 1 ms: p50, µs | Cores |
+|---|---|---|---|---|
+| 3 | 671 (698) | 3.3 (3.3) | 635 (664) | 6.0 (6.4) |
+| 8 | 1,154 (1,360) | 6.1 (6.5) | 1,302 (1,352) | 6.3 (6.5) |
 
 ## A quiet pair
 
