@@ -115,6 +115,8 @@ fn import_is_refused_on_both_nodes_until_the_service_is_stopped() {
     let _on_a = StandIn::on(&pair.a, 600);
     await_state(&pair.a, "serving");
     let _on_b = StandIn::on(&pair.b, 600);
+    // It says "standby" as soon as a serves, even before its own runner has reported.
+    pair.b.wait_until("b has its service", PATIENCE, |it| it["service"]["settings"].is_object());
     await_state(&pair.b, "standby");
     for node in pair.nodes() {
         assert_mentions(&node.run("import", &[text(&image), "--yes"]).refused(), "service stop");

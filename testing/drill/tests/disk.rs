@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use twinvol_drill::disk::{Disk, Health, Unflushed};
+use twinvol_drill::disk::{Disk, Health, Unflushed, make_mounts_private};
 
 const BLOCK: usize = 4096;
 
@@ -21,6 +21,8 @@ fn write_direct(scratch: &Path, file: &Path, data: &[u8], sync: bool) -> bool {
 
 #[test]
 fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
+    // Another test's new namespace would copy the mount, and keep the disk in use.
+    let _keeper = make_mounts_private().unwrap();
     let scratch = tempfile::tempdir().unwrap();
     let disk = Disk::new(&scratch.path().join("disk")).unwrap();
     let file = scratch.path().join("disk/file");
@@ -34,11 +36,19 @@ fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
     assert!(write(1, true));
     assert!(after_power_loss(&disk, Unflushed::AllLost) == [1; 64 * BLOCK]);
 
-    assert!(write(2, false));
-    assert!(after_power_loss(&disk, Unflushed::AllLost) == [1; 64 * BLOCK]);
+    // Any `sync` on the machine flushes this disk too. Nothing is then at stake, and it is tried again.
+    let after_unsynced_write = |byte, unflushed| {
+        let tries = (0..50).map(|_| {
+            assert!(write(1, true) && write(byte, false));
+            let at_stake = disk.lose_power(unflushed, &mut fastrand::Rng::with_seed(1));
+            disk.power_on().unwrap();
+            (at_stake >= 64).then(|| fs::read(&file).unwrap())
+        });
+        tries.flatten().next().expect("a write that is not synced stays in the cache")
+    };
+    assert!(after_unsynced_write(2, Unflushed::AllLost) == [1; 64 * BLOCK]);
 
-    assert!(write(3, false));
-    let torn = after_power_loss(&disk, Unflushed::SectorsKept(0.5));
+    let torn = after_unsynced_write(3, Unflushed::SectorsKept(0.5));
     assert!(torn.chunks(BLOCK).any(|block| block.contains(&1) && block.contains(&3)));
 
     disk.fill().unwrap();
@@ -55,6 +65,7 @@ fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
 /// Remounting rewrites ext4's superblock in place, outside the journal.
 #[test]
 fn the_disk_mounts_after_a_power_loss_in_a_write_of_its_superblock() {
+    let _keeper = make_mounts_private().unwrap();
     let scratch = tempfile::tempdir().unwrap();
     let mount_point = scratch.path().join("disk");
     let disk = Disk::new(&mount_point).unwrap();
