@@ -18,13 +18,23 @@ impl dyn Keeper {
 
     /// The volume lacks some write that the memo names, and the peer is known to have had these.
     /// `may_have_had_more`: its files may be a backup. `was_down`: its whole machine may have gone back, with no sign.
-    pub fn settle_unsure(&mut self, peer_had: &Tip, may_have_had_more: bool, was_down: bool) {
+    /// `in_flight`: a meeting has shown that the peer lacked these. Its replica may have heard of them since.
+    pub fn settle_unsure(
+        &mut self,
+        peer_had: &Tip,
+        in_flight: &[WriteNumber],
+        may_have_had_more: bool,
+        was_down: bool,
+    ) {
         let unsure = std::mem::take(&mut self.memo_mut().unsure);
         let vouches = !may_have_had_more && self.history().contains(peer_had, &self.watermark());
         let peer_had = self.history().unfolded(peer_had).union(peer_had);
         let on_both = unsure.write_numbers().map(|write| match vouches {
             true => {
-                WriteNumber { count: write.count.min(peer_had.count_of(write.generation)), ..write }
+                let lacked = in_flight.iter().filter(|it| it.generation == write.generation);
+                let had = write.count.min(peer_had.count_of(write.generation));
+                let count = lacked.map(|it| it.count.saturating_sub(1)).fold(had, u64::min);
+                WriteNumber { count, ..write }
             }
             false => write,
         });

@@ -37,7 +37,8 @@ pub(super) fn compare_writes(
         let on_disk = Some(&peer.has).filter(|_| theirs.disk != DiskState::Out);
         let had = [watermark, unsure, misses, &replaced.0, has_seen].into_iter().chain(on_disk);
         let had = had.flat_map(Tip::write_numbers).collect();
-        versions.memo_mut().settle_unsure(&had, theirs.machine.has_moved, theirs.memo.was_down);
+        let (in_flight, has_moved) = (versions.found_in_flight(), theirs.machine.has_moved);
+        versions.memo_mut().settle_unsure(&had, &in_flight, has_moved, theirs.memo.was_down);
         return Err(LinkLoss::MeetAgain);
     }
     Ok(is_disputed(versions, &peer)? || theirs.memo.is_unsure())
