@@ -1,6 +1,8 @@
 //! What a node remembers of the service through a power cut. Nothing waits for its save: a node that
 //! loses the last change is one that had not heard yet.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
@@ -20,6 +22,10 @@ pub struct Record {
     pub(crate) is_behind: bool,
     /// It started unasked without its peer, and has not met that since.
     pub(crate) has_taken_over: bool,
+    /// How long the runner had served when this node was last back from so long an outage that the standby
+    /// may have taken over.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub(crate) served_before_outage: Duration,
 }
 
 /// The operators' last word on either node. The later one is the greater.

@@ -23,6 +23,11 @@ impl Service {
         if record.is_stopped_apart {
             record.set_stopped(!theirs.stage.is_up() && theirs.other_holder.is_none());
         }
+        // A stop is recorded only while neither serves, so this node has started without hearing of it.
+        // Its peer died before it could take the stop back, or a power loss took this node's record.
+        if stage.is_up() && record.wish.is_stopped {
+            record.set_stopped(false);
+        }
         record.tenure = record.tenure.max(theirs.peers_tenure);
         record.peers_tenure = record.peers_tenure.max(theirs.tenure);
         let is_tied = record.tenure == record.peers_tenure && record.tenure > 0;
@@ -111,7 +116,8 @@ impl Service {
         // This very meeting may have fenced the mount, and the runner has yet to notice.
         let is_fenced = report.stage == Stage::Running && self.outlook.holder.is_none();
         let is_attached = !report.is_detached && !is_fenced;
-        let bid = Bid { is_attached, served: report.served.min(awake) };
+        let served = report.served.saturating_sub(self.record.served_before_outage);
+        let bid = Bid { is_attached, served: served.min(awake) };
         let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
         if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
             let reason = format!("both nodes served, and {} goes on", self.peer());

@@ -65,7 +65,9 @@ impl Service {
         };
         report.trouble = report.trouble.as_deref().map(one_line);
         self.record.plan = Some(report.plan.clone());
-        self.note_outage(now, report.unheard);
+        if self.note_outage(now, report.unheard) || !report.stage.may_have_mount() {
+            self.record.served_before_outage = report.served;
+        }
         let is_settled = matches!(report.stage, Stage::Idle | Stage::Running);
         // A runner that leaves takes no more orders.
         let is_void = report.is_leaving && report.stage == Stage::Idle;
@@ -151,10 +153,13 @@ impl Service {
         })
     }
 
-    fn note_outage(&mut self, now: Duration, length: Duration) {
-        if self.record.plan.as_ref().and_then(|it| it.takeover()).is_some_and(|it| length >= it) {
+    fn note_outage(&mut self, now: Duration, length: Duration) -> bool {
+        let takeover = self.record.plan.as_ref().and_then(|it| it.takeover());
+        let is_long = takeover.is_some_and(|it| length >= it);
+        if is_long {
             self.woke_at = Some(now);
         }
+        is_long
     }
 
     fn look(&mut self, node: &Node) {

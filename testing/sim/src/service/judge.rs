@@ -125,7 +125,11 @@ impl Judge {
             "nobody serves, and {side}'s health does not say so"
         );
         match task {
-            Some(Task::Start) => self.check_start(scene, side, shown),
+            Some(Task::Start) => {
+                self.check_start(scene, side, shown);
+                // It has served last from now on, even if its power fails before its next turn.
+                self.sides[side].is_standby = false;
+            }
             Some(Task::Fence) => self.check_silence(scene, side),
             Some(Task::Yield) => assert!(now < self.asked_at + NEWS, "{side} stops unasked"),
             Some(Task::Halt) => {
