@@ -128,6 +128,12 @@ impl Zones {
         self.take_unused(through);
     }
 
+    /// Whether [`Self::end_replay`] will leave the log all its zones from this position on.
+    pub(crate) fn can_go_on(&self, position: u64, reserved: &BlockSet) -> bool {
+        let mut unclaimed = reserved.clone();
+        self.since(position).all(|zone| unclaimed.remove(zone))
+    }
+
     pub(super) fn covers(&self, position: u64) -> bool {
         (self.first..self.next).contains(&self.geometry.zone_of(position))
     }

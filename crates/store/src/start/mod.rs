@@ -171,6 +171,10 @@ impl Recovered {
 
     pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
         check::lengths(disk, &self.contents)?;
+        let Contents { recent, reserved, .. } = &self.contents;
+        if !recent.zones.can_go_on(self.end.block, &reserved[File::Log]) {
+            return Err(DAMAGED_LOG);
+        }
         self.write_back(disk)?;
         let mut data = match self.is_checked {
             true => Vec::new(),
