@@ -20,6 +20,7 @@ use super::entry::{Address, Entry, Source, overlap};
 use super::page::{self, Key};
 use super::parking::Parking;
 use crate::disk::File;
+use crate::lookups::count_lookup;
 use crate::{BlockSet, Set, VersionId};
 
 #[derive(Clone, Copy)]
@@ -79,10 +80,16 @@ impl<'a> Map<'a> {
         Some(View { contents, blocks, parts, written })
     }
 
-    /// Whether the recent changes answer for every version of these blocks.
+    /// Whether the recent changes answer for every version of these blocks. That spares a request
+    /// its page. Of a longer range it is not asked, since a sparse page can span terabytes.
     fn is_all_recent(self, mut blocks: Range<u32>) -> bool {
+        const MOST_BLOCKS: usize = (32 << 20) / crate::BLOCK_BYTES + 1;
+        if blocks.len() > MOST_BLOCKS {
+            return false;
+        }
         let now = self.contents.now();
         blocks.all(|block| {
+            count_lookup();
             let steps = &self.contents.recent.bucket_of(block).steps;
             let mut seeing = now.versions.all().filter(|&it| now.versions.sees(it, block));
             seeing.all(|version| matches!(now.ask(steps, version, block), Answer::Has(_)))

@@ -98,7 +98,7 @@ impl Merger {
             versions.excerpts.iter().filter(|it| it.1.intersects(blocks.clone()))
         {
             excerpts.0.push(version);
-            excerpts.1.union_with(seen);
+            excerpts.1.union_with(&seen.within(blocks.clone()));
         }
         let (packer, homecomings_left) = (Packer::new(paging.page_bytes), paging.homecomings);
         Merger { packer, homecomings_left, excerpts, ..Merger::default() }

@@ -14,5 +14,6 @@ mod pace;
 mod parking;
 mod rig;
 mod space;
+mod sparse;
 mod starts;
 mod sweeping;
