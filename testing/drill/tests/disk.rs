@@ -1,5 +1,7 @@
 //! The drill's power losses prove something only if its disk really forgets. Needs root.
 
+#![expect(clippy::zombie_processes, reason = "the keeper of the mounts outlives the test")]
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
