@@ -9,7 +9,11 @@ fn a_walk_after_a_long_trim_goes_by_entries() {
     rig.write([(0, 1), (1 << 20, 2), (1 << 24, 3)]);
     rig.sweep_all();
     let volume = rig.store.contents().volume();
-    rig.store.log(Record::Zero { version: volume, blocks: (1..1 << 24).into(), mark: Mark::Common });
+    rig.store.log(Record::Zero {
+        version: volume,
+        blocks: (1..1 << 24).into(),
+        mark: Mark::Common,
+    });
     rig.commit();
     rig.restart();
     let before = lookups();
