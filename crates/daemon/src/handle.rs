@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use mio::Waker;
 use socket2::Socket;
 use twinvol_admin::control::admin::Roster;
@@ -29,12 +29,13 @@ use super::opener::{NewDisk, Opener};
 use super::ports::Ports;
 use crate::service::ServiceCall;
 
-/// How often a waiting resolve looks whether its caller is still there.
+/// How often a waiting decision looks whether its caller is still there.
 const CALLER_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a waiting decision looks whether the disk is out. It gives up if that is so twice running.
 const DISK_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a decision that is made waits for its records. The peer gives up on its log sooner.
 const RECORDS_PATIENCE: Duration = Duration::from_secs(12);
+const UNAWAITED: &str = "the caller has gone";
 const UNRECORDED: &str = "this node's disk is full or hangs, and has yet to record this decision; it \
     may still take effect once that disk is back, so see to the disk, and then check `twinvol status`";
 
@@ -153,13 +154,32 @@ impl Handle {
     /// For a decision that is answered only once the disk has it. It cannot be taken back, and a disk
     /// that is full or hangs may never take it, so the caller is told that much.
     pub fn order_for_disk(&self, command: Command, asker: &Asker) -> Result<Answer> {
-        let is_joint = is_joint(&command);
+        self.order_while_awaited(command, asker, || None)
+    }
+
+    /// The same. Once the caller has gone, `withdrawal` gives the command that takes the decision back,
+    /// unless it has been made.
+    pub(crate) fn order_while_awaited(
+        &self,
+        command: Command,
+        asker: &Asker,
+        withdrawal: impl Fn() -> Option<Command>,
+    ) -> Result<Answer> {
+        ensure!(withdrawal().is_none(), UNAWAITED);
+        let (is_joint, mut looked_at_disk) = (is_joint(&command), Instant::now());
         let (pending, mut was_out) = (self.place(command, asker), false);
         loop {
-            match pending.0.recv_timeout(DISK_INTERVAL) {
+            if let Some(withdrawal) = withdrawal() {
+                log!("{asker} no longer waits for an answer");
+                self.command(withdrawal)?;
+                bail!(UNAWAITED);
+            }
+            match pending.0.recv_timeout(CALLER_INTERVAL) {
                 Ok(outcome) => return Ok(self.once_logged(outcome?, is_joint)),
                 Err(RecvTimeoutError::Disconnected) => return Ok(pending.wait()??),
+                Err(RecvTimeoutError::Timeout) if looked_at_disk.elapsed() < DISK_INTERVAL => {}
                 Err(RecvTimeoutError::Timeout) => {
+                    looked_at_disk = Instant::now();
                     let is_out = self.call(Call::Report).wait()?.status.state == State::Failed;
                     ensure!(!(was_out && is_out), UNRECORDED);
                     was_out = is_out;

@@ -17,8 +17,14 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Draft(..) => "make an image the volume".to_owned(),
         Command::Withdraw => "withdraw the resolve that is waiting".to_owned(),
         Command::Verify(_) => "verify the pair".to_owned(),
-        Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
-        Command::Promote { copy, force: true } => format!("make copy {copy} the volume, by force"),
+        Command::Promote { copy, force: false }
+        | Command::PromoteExactly { copy, force: false, .. } => {
+            format!("make copy {copy} the volume")
+        }
+        Command::Promote { copy, force: true }
+        | Command::PromoteExactly { copy, force: true, .. } => {
+            format!("make copy {copy} the volume, by force")
+        }
         Command::Accept | Command::AcceptExactly(_) => "accept what this node lacks".to_owned(),
         Command::Evict(Whose::Peers) | Command::EvictExactly(Whose::Peers, _) => {
             "take the hold from the other node's clients".to_owned()

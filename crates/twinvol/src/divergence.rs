@@ -62,7 +62,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
         ));
     } else if plan.winner_is_promoted {
         lines.push(format!(
-            "The volume of {winner} is a promoted copy. All that the copy lacks leaves the volume, \
+            "The volume of {winner} is a promoted copy or an import. All that it lacks leaves the volume, \
              also what both nodes had."
         ));
     }

@@ -8,13 +8,22 @@ use twinvol_admin::report::access;
 use twinvol_host::directory::Directory;
 use twinvol_host::system::service;
 use twinvol_host::units::blocks;
-use twinvol_mirror::{Acceptance, Adoption, Refusal, Status};
+use twinvol_mirror::{Acceptance, Adoption, Refusal, ShownClients, Status};
 
 use super::args::Consent;
 use super::snapshots::{self, Named};
 use super::{as_shown, confirm, print_json};
 
 pub(super) fn promote(
+    directory: &Directory,
+    name: &str,
+    force: bool,
+    consent: &Consent,
+) -> Result<()> {
+    as_shown(consent.yes, || show_and_promote(directory, name, force, consent))
+}
+
+fn show_and_promote(
     directory: &Directory,
     name: &str,
     force: bool,
@@ -56,7 +65,10 @@ pub(super) fn promote(
     lines.push(format!("{} client(s) will be disconnected.", status.clients));
     confirm(&lines.join("\n  "), consent.yes)?;
 
-    let Response::Decided { copy } = client::ask(directory, &Query::Promote { copy: id, force })?
+    let clients = status.client_list.iter().filter(|it| it.node == *node);
+    let shown = ShownClients::Only(clients.map(|it| it.name.clone()).collect());
+    let Response::Decided { copy } =
+        client::ask(directory, &Query::Promote { copy: id, force, shown })?
     else {
         return Err(unexpected());
     };

@@ -13,6 +13,7 @@ use twinvol_admin::control::client::{self, Connection};
 use twinvol_mirror::{CopyId, EvidenceFile, Refusal};
 
 use crate::args::{Node, copy_id};
+use crate::mount::readings;
 
 #[derive(Args)]
 pub(super) struct Settle {
@@ -37,6 +38,7 @@ pub(super) fn settle(Settle { node, id, evidence }: &Settle) -> Result<()> {
     );
     let evidence = hash(evidence)
         .with_context(|| format!("cannot read the evidence, {}", evidence.display()))?;
+    readings::note_evidence(&directory, *id, copy, &evidence)?;
     if let Some(earlier) = &copy.settled {
         eprintln!(
             "It was settled before, with {}. The audit log keeps both.",

@@ -11,6 +11,7 @@ use std::io::{self, BufRead, Write};
 use serde::{Deserialize, Serialize};
 use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::succession::Succession;
+pub use twinvol_mirror::Subject;
 use twinvol_mirror::{
     Acceptance, BackupFlaw, CopyId, DivergenceId, EvidenceFile, Image, Imported, Preview,
     Resolution, ShownClients, Verification, Witness,
@@ -42,9 +43,11 @@ pub enum Query {
     Withdraw,
     Release(CopyId),
     Verify,
+    /// It is withdrawn if the caller goes while it waits.
     Promote {
         copy: CopyId,
         force: bool,
+        shown: ShownClients,
     },
     PreviewAccept,
     /// Like the three after it, it carries what the operator was shown.
@@ -77,6 +80,7 @@ pub enum Query {
     Import,
     /// Answered by `Done`. The caller then sends one byte, and the connection is a read-only NBD one.
     Open(Subject),
+    Fingerprint(Subject),
     /// Answered by a `Side` for each side that is known, and then by `Done`.
     Sides,
     Settle(CopyId, EvidenceFile),
@@ -106,15 +110,6 @@ pub struct Since {
     pub snapshot: CopyId,
     /// Each range comes as an `Ahead` first, before any data.
     pub announces: bool,
-}
-
-/// A version that stands still while it is open.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Subject {
-    OwnVolume,
-    PeersVolume,
-    Copy(CopyId),
 }
 
 /// Of an image, in the order of their offsets. The rest is zeros.
@@ -150,6 +145,7 @@ pub enum Response {
     },
     Verified(Verification),
     Imported(Imported),
+    Fingerprint(Option<u64>),
     /// The set of the blocks that it wrote follows the line, in so many bytes.
     Side {
         node: String,

@@ -124,7 +124,14 @@ mod tests {
             (Query::Diff { max_ranges: usize::MAX }, [false, false]),
             (Query::Export { copy: None, since: None }, [false, false]),
             (Query::Sudo { user: "root".into(), query: Query::Empty.into() }, [false, false]),
-            (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
+            (
+                Query::Promote {
+                    copy: CopyId(1),
+                    force: false,
+                    shown: twinvol_mirror::ShownClients::OutOfReach,
+                },
+                [false, false],
+            ),
             (Query::Succession, [true, true]),
             (Query::Set(vec!["reserve=5%".parse().unwrap()]), [false, true]),
             (Query::Set(vec!["nbd_insecure=true".parse().unwrap()]), [false, false]),

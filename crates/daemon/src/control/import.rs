@@ -13,6 +13,7 @@ use twinvol_mirror::{
 };
 use twinvol_store::BLOCK_BYTES;
 
+use super::caller;
 use crate::{Handle, Pending};
 
 /// How much of the map is asked for at a time.
@@ -52,7 +53,9 @@ pub(super) fn receive(handle: &Handle, socket: &Socket, asker: &Asker) -> Result
     };
     filler.zero(done, size_bytes)?;
     filler.drain_to(0)?;
-    handle.order_for_disk(Command::Draft(draft.number, DraftStep::Finish(image)), asker)
+    let finish = Command::Draft(draft.number, DraftStep::Finish(image));
+    let withdrawal = || caller::has_gone(socket).then_some(Command::Thaw(draft.number));
+    handle.order_while_awaited(finish, asker, withdrawal)
 }
 
 type PendingRead = Pending<Result<Reply, RequestError>>;

@@ -42,7 +42,13 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
     let asker = || caller::asker(uid, sudo_user.as_deref());
     let decide = |command| handle.order_for_disk(command, &asker()).map(response);
     match query {
-        Query::Promote { copy, force } => decide(Command::Promote { copy, force }),
+        Query::Promote { copy, force, shown } => {
+            let command = Command::PromoteExactly { copy, force, shown };
+            let withdrawal =
+                || caller::has_gone(socket).then_some(Command::WithdrawPromotion(copy));
+            handle.order_while_awaited(command, &asker(), withdrawal).map(response)
+        }
+        Query::Fingerprint(subject) => handle.command(Command::Fingerprint(subject)).map(response),
         Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
         Query::TakeBackups => decide(Command::TakeBackups),
         Query::Empty => decide(Command::Empty),
@@ -122,6 +128,7 @@ fn response(answer: Answer) -> Response {
         Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
         Answer::WouldAccept(acceptance) => Response::WouldAccept(acceptance),
         Answer::Imported(imported) => Response::Imported(imported),
+        Answer::Fingerprint(it) => Response::Fingerprint(it),
         Answer::Verified(verification) => Response::Verified(verification),
         other => unreachable!("{other:?} was not asked for"),
     }

@@ -28,6 +28,7 @@ pub mod memo;
 mod mount;
 mod names;
 pub mod operators;
+pub mod readings;
 mod scrub;
 pub mod settings;
 mod stopped;

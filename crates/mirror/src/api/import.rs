@@ -34,6 +34,6 @@ pub struct Image {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Imported {
     pub changed_blocks: u64,
-    /// It keeps what the volume was, unless that was blank, or only an earlier pass.
+    /// It keeps what the volume was, unless that was blank, or a pass over this source while it was in use.
     pub copy: Option<CopyId>,
 }

@@ -134,12 +134,15 @@ impl<'a> Hellos<'a> {
         versions.memo_mut().hear_what_peer_watches(peer.misses, &shown);
         let mut must_meet_again = false;
         if both_have_disks {
+            let knew_of_import = versions.would_import_over_replica(peer.tip);
             theirs.copies.hear(versions, &ours.copies)?;
             versions.memo_mut().find_losses(&peer, &name);
             versions.settle(&peer);
             versions.memo_mut().raise_watermark_to_base();
             versions.memo_mut().forget_settled_unsure();
-            must_meet_again = self.settle_replica(versions);
+            // The replica may have to be compared before it is left, and only a new meeting waits for that.
+            let is_unprepared = !knew_of_import && versions.would_import_over_replica(peer.tip);
+            must_meet_again = is_unprepared || self.settle_replica(versions);
         }
         // The next hello waits until that loss is durable.
         must_meet_again |=

@@ -61,7 +61,9 @@ pub(super) fn standing(
         claim: hold.claim(),
         is_superseded: hold.is_superseded_by(versions, &peer),
         evicts: hold.saved().evicts_peer,
-        auto_merge: versions.config().auto_merge && !hold.is_exclusive(),
+        auto_merge: versions.config().auto_merge
+            && !hold.is_exclusive()
+            && !versions.lone_imports(tip).contains(&true),
         changed_blocks: versions.changed_blocks(),
         resync_limit,
     }

@@ -81,6 +81,8 @@ impl Node {
         let draft = draft.ok_or(Refusal::NoRoomForImage)?;
         let blocks = match step {
             DraftStep::Finish(image) => {
+                // A client that comes and goes while this waits must end it too.
+                self.may_import()?;
                 return match self.parts.versions.complete_draft(draft) {
                     Room::Yes => self.finish_import(id, (number, draft), image, asker),
                     Room::Later => Ok(false),

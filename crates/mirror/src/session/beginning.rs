@@ -36,7 +36,8 @@ impl Session {
             // No connection sees an acknowledged write go away.
             let is_old =
                 is_old(&ours, &theirs) && !ours.fitness.is_new() && ours.disk != DiskState::Out;
-            if parts.versions.watermark_as_follower(&met.peers_tip, is_old) {
+            let is_imported = parts.versions.is_import_news(&met.peers_tip);
+            if parts.versions.watermark_as_follower(&met.peers_tip, is_old) || is_imported {
                 parts.send_clients_away(None);
             }
             parts.close_clients(parts.reads.ahead_of(&parts.versions, &met.peers_tip));

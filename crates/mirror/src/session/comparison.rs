@@ -66,9 +66,11 @@ impl Session {
         ];
         // A whole machine that has gone back knows nothing of that, but its peer does.
         let has_gone_back = [theirs.saw_more, ours.saw_more];
+        let has_imported = versions.lone_imports(&self.met.peers_tip);
         for (at, side) in sides.iter_mut().enumerate() {
             side.is_promoted = has_gone_back[at] && self.met.has_promoted[at];
             side.is_old_disk |= has_gone_back[at] && !side.is_promoted;
+            side.is_promoted |= has_imported[at];
         }
         let mut missing_blocks = [self.missing_blocks(versions), pulse.missing_blocks[0]];
         let mut ids = [ours, theirs].map(|node| {
@@ -76,7 +78,8 @@ impl Session {
             let generation = node.wrote.map_or(0, |first| first.generation);
             if node.fitness == Fitness::Outdated { !generation } else { generation }
         });
-        let mut marks_hold = [ours, theirs].map(|it| it.changed_covers_volume);
+        let mut marks_hold =
+            [ours, theirs].map(|it| it.changed_covers_volume && !has_imported.contains(&true));
         if !is_first {
             marks_hold.reverse();
             sides.reverse();

@@ -1,9 +1,13 @@
 //! An import is one write, made alone, that takes a switch to apply. Until then its draft is a scratch
 //! branch, which a crash or a full disk drops. So no volume is ever half imported.
+//!
+//! Its history has the writes that it replaces, but its volume lacks their data. So across an import,
+//! the history proves nothing: no version is dropped or overwritten, no client stays, and nothing is merged.
 
 use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::{BlockSet, Mark, Record, Set, SetOp, VersionId};
 
+use super::catalogue::Listing;
 use super::notes::{self, IMPORT};
 use super::state::Versions;
 use super::writing::Author;
@@ -28,25 +32,83 @@ impl Versions {
         Image { source, bytes, identity, in_use }: Image,
         asker: Option<Asker>,
     ) -> Imported {
-        let copy = (changed_blocks > 0).then(|| self.switch_to_draft(draft, identity)).flatten();
+        let copy =
+            (changed_blocks > 0).then(|| self.switch_to_draft(draft, identity, in_use)).flatten();
         let (source, name) = (plain(&source), copy.map(|id| id.to_string()));
         self.audit(Act::Import { asker, source, bytes, in_use, changed_blocks, copy: name });
         Imported { changed_blocks, copy }
     }
 
-    /// Nothing has been written to it, ever or since the last pass over this very image.
-    fn has_nothing_to_keep(&self, identity: Option<u64>) -> bool {
-        let last = notes::load::<(Option<u64>, Tip)>(self.contents().note(IMPORT)).ok();
-        let last = last.filter(|(last, _)| identity.is_some() && *last == identity);
-        let is_founding = |WriteNumber { generation, count }| {
-            (generation.depth, count) == (Tip::default().next_depth(), 1)
-                && self.history.get(generation).is_some_and(|it| it.writer.is_none())
-        };
-        last.is_some_and(|(_, tip)| self.history.contains(&tip, self.tip()))
-            || self.tip().write_numbers().all(is_founding)
+    /// Whether `new` has an import that `old` lacks.
+    pub(super) fn has_import_between(&self, old: &Tip, new: &Tip) -> bool {
+        // One that found nothing to keep is known only to the node that made it.
+        let own = self.last_import().map(|(_, tip)| tip);
+        let listed = self.catalogue.copies().iter().filter_map(|it| self.import_of(&it.listing));
+        listed.chain(&own).any(|import| self.is_between(import, old, new))
     }
 
-    fn switch_to_draft(&mut self, draft: VersionId, identity: Option<u64>) -> Option<CopyId> {
+    /// Whether this node's volume has an import that the peer's lacks, and the reverse.
+    pub(crate) fn lone_imports(&self, peers_tip: &Tip) -> [bool; 2] {
+        [
+            self.has_import_between(peers_tip, self.tip()),
+            self.has_import_between(self.tip(), peers_tip),
+        ]
+    }
+
+    /// Whether an import between the two has left a copy that this node does not have whole. Until it has, `old`
+    /// may be this disk's only instance of any block in that copy.
+    pub(super) fn awaits_copy_of_import(&self, old: &Tip, new: &Tip) -> bool {
+        let is_here = |it| self.is_whole(it) && self.set(Set::Lost(it)).is_empty();
+        let awaited = self.catalogue.copies().iter().filter(|it| !it.version.is_some_and(is_here));
+        let mut imports = awaited.filter_map(|it| self.import_of(&it.listing));
+        imports.any(|import| self.is_between(import, old, new)) && !self.is_blank(old)
+    }
+
+    pub(crate) fn would_import_over_replica(&self, peers_tip: &Tip) -> bool {
+        self.replica_tip().is_some_and(|tip| self.awaits_copy_of_import(tip, peers_tip))
+    }
+
+    /// Whether the peer's volume has an import that this node's clients have yet to be served from.
+    pub(crate) fn is_import_news(&self, peers_tip: &Tip) -> bool {
+        let served = self.watermark().union(self.replica_tip().unwrap_or(self.tip()));
+        self.has_import_between(&served.union(self.tip()), peers_tip)
+    }
+
+    /// The import that left this copy, if one did. No other copy counts its changes from a later version.
+    fn import_of<'a>(&self, Listing { tip, base, .. }: &'a Listing) -> Option<&'a Tip> {
+        let tip = tip.as_ref()?;
+        (self.history.contains(base, tip) && !self.history.contains(tip, base)).then_some(base)
+    }
+
+    fn is_between(&self, import: &Tip, old: &Tip, new: &Tip) -> bool {
+        self.history.contains(new, import) && !self.history.contains(old, import)
+    }
+
+    /// The volume that it made, and its source if that was in use, and so is to be read again.
+    fn last_import(&self) -> Option<(Option<u64>, Tip)> {
+        notes::load(self.contents().note(IMPORT)).ok()
+    }
+
+    fn is_blank(&self, tip: &Tip) -> bool {
+        tip.write_numbers().all(|WriteNumber { generation, count }| {
+            (generation.depth, count) == (Tip::default().next_depth(), 1)
+                && self.history.get(generation).is_some_and(|it| it.writer.is_none())
+        })
+    }
+
+    /// Nothing has been written to it, ever or since a pass over this very source while that was in use.
+    fn has_nothing_to_keep(&self, identity: Option<u64>) -> bool {
+        let last = self.last_import().filter(|(last, _)| identity.is_some() && *last == identity);
+        last.is_some_and(|(_, tip)| self.history.contains(&tip, self.tip()))
+            || self.is_blank(self.tip())
+    }
+
+    fn switch_to_draft(
+        &mut self,
+        draft: VersionId,
+        identity: Option<u64>,
+        in_use: bool,
+    ) -> Option<CopyId> {
         assert!(self.set(Set::Missing(draft)).is_empty(), "rule 3: a volume never has holes");
         self.interrupt();
         let keeps_old = !self.has_nothing_to_keep(identity);
@@ -62,7 +124,7 @@ impl Versions {
         self.decided = self.ticket();
         let generation = tip.newest().map(|id| id.to_string()).unwrap_or_default();
         self.notices.push(Notice::Switched { generation });
-        notes::save(&mut self.store, IMPORT, &(identity, &tip));
+        notes::save(&mut self.store, IMPORT, &(identity.filter(|_| in_use), &tip));
         if keeps_old { Some(self.set_aside(old, &tip)) } else { self.leave(old, &tip) }
     }
 }

@@ -92,7 +92,10 @@ impl Measure {
         let id =
             self.layout.as_ref().map(|it| &it.id[..]).filter(|id| id.iter().any(|&it| it != 0));
         let id = id.or((self.kind == Kind::File).then_some(&[]))?;
-        let hash = blake3::Hasher::new().update(self.name.as_bytes()).update(id).finalize();
+        let hash = blake3::Hasher::new_derive_key("twinvol: a source in use")
+            .update(self.name.as_bytes())
+            .update(id)
+            .finalize();
         hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
     }
 }
@@ -144,7 +147,7 @@ fn consequences(source: &Source, volume_bytes: u64, is_linked: bool) -> String {
     let lines = [
         Some(format!("The volume will be replaced by {}, on both nodes.", source.name)),
         rest.map(|length| format!("Its last {} will be zeros.", size(volume_bytes - length))),
-        Some("A copy keeps what it holds now, unless that is nothing, or only an earlier pass of this import.".into()),
+        Some("A copy keeps what it holds now, unless that is nothing, or an earlier pass over this source while it was in use.".into()),
         source.is_in_use().then(|| format!("The source {IN_USE}")),
         (!is_linked).then(|| "The other node is out of reach. If it has written, the pair will be diverged.".into()),
     ];

@@ -1,6 +1,7 @@
 //! `twinvol mount` and `unmount`: any version but the live one, as a file system.
 
 pub(crate) mod overlay;
+pub(crate) mod readings;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -44,7 +45,8 @@ pub(super) struct Unmount {
 
 pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<()> {
     let directory = node.directory();
-    let (subject, version) = find(&steady_report(&directory)?, version)?;
+    let report = steady_report(&directory)?;
+    let (subject, version) = find(&report, version)?;
     let is_new = !path.exists();
     let is_free = || fs::read_dir(path).is_ok_and(|mut it| it.next().is_none());
     // Sales that went there would be gone with the overlay.
@@ -53,8 +55,14 @@ pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<
         "{} is not an empty directory, or something is mounted on it",
         path.display()
     );
+    // Taken first, so that it names no write that the mount lacks.
+    let fingerprint = readings::fingerprint(&directory, subject.clone())?;
+    let side = side_of(&report, &subject);
     let overlay = Overlay::open(&directory, subject)?;
     let place = only_place(&overlay, *partition)?;
+    if let Some(fingerprint) = fingerprint {
+        readings::note_mount(&directory, fingerprint, side)?;
+    }
     fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
     overlay.mount(&place, path).inspect_err(|_| drop(is_new.then(|| fs::remove_dir(path))))?;
     say!(
@@ -62,6 +70,15 @@ pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<
         path.display()
     );
     Ok(())
+}
+
+/// The node whose volume it is, if it can still gain writes.
+fn side_of(report: &Report, subject: &Subject) -> Option<String> {
+    match subject {
+        Subject::OwnVolume => Some(report.status.node.clone()),
+        Subject::Copy(id) if report.replica().is_none_or(|it| it.id != id.to_string()) => None,
+        Subject::Copy(_) | Subject::PeersVolume => report.status.peer.clone(),
+    }
 }
 
 /// With what to call it.
@@ -85,6 +102,14 @@ fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
     }
     ensure!(is_side, "no copy, snapshot or node is called {name:?}; see `twinvol copies`");
     if status.state == State::Diverged || report.replica().is_some() {
+        if let Some(CopyReport { id, .. }) =
+            report.unsettled_copies().find(|it| it.node == name && !it.replica)
+        {
+            bail!(
+                "{name} could mean its present version, or its unsettled copy {id}; give the id for \
+                 that copy, or settle it first, or resolve and give the id of the new one"
+            );
+        }
         let side = if name == status.node { Subject::OwnVolume } else { Subject::PeersVolume };
         return Ok((side, format!("{name}'s version, as it is now,")));
     }

@@ -1,0 +1,20 @@
+//! Tells whether the version that an operator has read is the one that a copy keeps.
+
+use super::state::Versions;
+use crate::api::Subject;
+
+impl Versions {
+    pub(crate) fn fingerprint(&self, subject: &Subject) -> Option<u64> {
+        let tip = match *subject {
+            Subject::OwnVolume => self.tip(),
+            Subject::Copy(id) if self.replica_named(id).is_none() => {
+                self.catalogue.get(id)?.listing.tip.as_ref()?
+            }
+            Subject::Copy(_) | Subject::PeersVolume => self.replica_tip()?,
+        };
+        // The ids are random, so this needs no hash.
+        let tip = self.history.shortened(tip);
+        let terms = tip.write_numbers().map(|it| (it.generation.random | 1).wrapping_mul(it.count));
+        Some(terms.fold(0, u64::wrapping_add))
+    }
+}

@@ -1,0 +1,20 @@
+# T2: After an import, the peer drops sales before it has the copy
+
+Status: fixed
+Found by: an independent test of the operator's tools.
+
+## How it showed
+
+One dead disk left 306 of 4,096 mirrored blocks. The image was also fetched over a replica that had sales.
+
+## Cause
+
+An import's history contains the writes that it replaces, so the peer proved its own versions needless. The schedules looked only at the healed pair, and never at one disk midway.
+
+## Fix
+
+Across an import whose copy is not whole here, a volume or replica becomes a copy. An import is known by its copy, whose base is later than its tip, so no format changes. Giving it no parents was not built: every import would need a `resolve`. The cost is a further copy when the nodes differed. A peer of 0.2.0 still drops its versions.
+
+## Tests
+
+`the_peer_keeps_each_sale_that_it_has_until_it_has_the_copy_that_an_import_left`.
