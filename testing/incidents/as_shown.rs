@@ -10,7 +10,8 @@ use crate::support::*;
 /// Answers yes after `meanwhile`, which must make the command refuse. Returns the question.
 #[track_caller]
 fn refused_after(node: &Node, command: &str, meanwhile: impl Fn()) -> String {
-    let script = format!("twinvol {command} {}", text(&node.settings.dir));
+    let (command, rest) = command.split_once(' ').unwrap_or((command, ""));
+    let script = format!("twinvol {command} {} {rest}", text(&node.settings.dir));
     let session = on_a_terminal_after(&script, meanwhile, "yes\n");
     let [question, outcome] = &session.screens[..] else { panic!("{session:?}") };
     assert!(!session.succeeded, "{session:?}");
@@ -116,4 +117,25 @@ fn the_hold_is_taken_from_no_later_client_than_was_named() {
         client.disconnect().unwrap();
         wait_for_holders(node, &[]);
     }
+}
+
+#[test]
+fn promote_disconnects_no_later_client_than_it_counted() {
+    let pair = depot().start();
+    pair.a.run("snapshot", &["mon"]).ok();
+    let till = Mutex::new(None);
+    refused_after(&pair.a, "promote mon", || *till.lock().unwrap() = Some(pair.a.client()));
+    till.into_inner().unwrap().unwrap().write(0, b"sale").unwrap();
+}
+
+#[test]
+fn promote_is_refused_on_a_node_that_is_catching_up() {
+    let pair = depot().cuttable().start();
+    pair.a.run("snapshot", &["mon"]).ok();
+    pair.b.run("resync", &["--pause"]).ok();
+    pair.separate();
+    let sales = Record::written(&pair.b, 0..100);
+    pair.rejoin("resyncing");
+    assert_mentions(&pair.a.run("promote", &["mon", "--yes"]).refused(), "not level");
+    sales.assert_on(&pair.a);
 }

@@ -256,3 +256,43 @@ fn a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown() {
     pair.a.run("release", &[&id, "--yes"]).ok();
     assert_eq!(warning(&pair.a), None);
 }
+
+#[test]
+fn a_copy_is_not_settled_with_what_was_read_in_another_version() {
+    let pair = depot().cuttable().size_bytes(64 * MIB).start();
+    let (a, case) = (Live::new(&pair.a, Some("mkfs.ext4")), MountPoint::new());
+    let diverge = || {
+        pair.separate();
+        let b = Live::new(&pair.b, None);
+        a.run("echo a >>sales");
+        b.run("echo b >>sales");
+        pair.rejoin("diverged");
+        pair.wait_for_replicas();
+        b
+    };
+    let look = |name: &str| {
+        pair.a.run("mount", &[name, text(&case.0)]).ok();
+        pair.a.run("unmount", &[text(&case.0)]).ok();
+    };
+    let b = diverge();
+    look("b");
+    b.run("echo later >>sales");
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    drop(b);
+    pair.wait_for("connected");
+    let copy = copy_of(&pair.a, "b");
+    let settle = || pair.a.run("settle", &[copy_id(&copy), "--evidence", "/dev/null"]);
+    assert_mentions(&settle().refused(), "had other writes");
+
+    drop(diverge());
+    assert_mentions(&pair.a.run("mount", &["b", text(&case.0)]).refused(), "could mean");
+    look(copy_id(&copy));
+    settle().ok();
+
+    // A side that has not written since it was mounted is the copy.
+    look("b");
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    pair.wait_for("connected");
+    let second = divergence_copies(&pair.a).pop().unwrap();
+    pair.a.run("settle", &[copy_id(&second), "--evidence", "/dev/null"]).ok();
+}

@@ -72,8 +72,9 @@ fn a_repeated_import_writes_only_what_differs_and_keeps_a_copy_only_of_what_woul
     passes(&pair.a, &first, 0, 0);
     File::options().write(true).open(&first).unwrap().write_all_at(b"a sale", 9 * MIB).unwrap();
     let sent = pair.a.count("resync_bytes_sent_total");
-    passes(&pair.a, &first, 1, 0);
+    passes(&pair.a, &first, 1, 1);
     assert!(pair.a.count("resync_bytes_sent_total") - sent <= 2 * BLOCK);
+    pair.a.run("release", &[copy_id(&pair.a.copies()[0]), "--yes"]).ok();
 
     passes(&pair.b, &second, SMALL / BLOCK, 1);
     pair.nodes().into_iter().for_each(|node| assert_equal(&first, &copy_uri(&node.copies()[0])));
@@ -233,4 +234,72 @@ fn an_image_that_has_no_room_beside_the_volume_is_refused_and_gives_its_room_bac
     pair.wait_for("connected");
     sales.write(&pair.a, 10..8192);
     sales.assert_on(&pair.b);
+}
+
+#[test]
+fn another_backup_under_the_same_name_is_no_second_pass_but_a_disk_that_was_in_use_has_one() {
+    let pair = depot().size_bytes(SMALL).start();
+    let (tuesday, latest) = (image(&pair, "tuesday", MIB), pair.scratch().join("depot.img"));
+    for backup in [&tuesday, &image(&pair, "monday", MIB)] {
+        fs::copy(backup, &latest).unwrap();
+        import(&pair.a, &latest).ok();
+    }
+    assert_equal(&tuesday, &copy_uri(&copy_of(&pair.a, "a")));
+
+    let script = format!(
+        "mkfs.ext4 -q ext4 16M; mkdir used; disk=$(losetup --show -f ext4); trap 'umount -q used || :; losetup -d $disk' EXIT
+        mount $disk used; {BINARY} import \"$0\" $disk --yes; touch used/sale; umount used; {BINARY} import \"$0\" $disk --yes"
+    );
+    run(tied_command("bash")
+        .args(["-ec", &script])
+        .arg(&pair.a.settings.dir)
+        .current_dir(pair.scratch()))
+    .ok();
+    assert_eq!(pair.a.copies().len(), 2);
+}
+
+#[test]
+fn an_import_in_a_cut_closes_the_other_nodes_clients() {
+    let pair = depot().cuttable().size_bytes(SMALL).config("access = 'shared'").start();
+    let mut till = pair.b.client();
+    till.write(9 * MIB, b"sale").unwrap();
+    pair.separate();
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.rejoin("connected");
+    assert!(till.write(10 * MIB, b"sale").is_err());
+}
+
+#[test]
+fn an_import_is_never_merged() {
+    let pair = depot().cuttable().size_bytes(SMALL).config("auto_merge = true").start();
+    Record::written(&pair.a, 5..6);
+    pair.separate();
+    let sale = Record::written(&pair.b, 5000..5001);
+    wait_for_clients(&pair.a, &[]);
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+    for node in pair.nodes() {
+        assert_mentions(&resolve(node, "a", &["--merge"]).refused(), "an image was imported");
+    }
+    sale.assert_on(&pair.b);
+}
+
+#[test]
+fn an_import_whose_caller_has_gone_by_its_end_changes_nothing() {
+    use std::io::{BufRead, BufReader};
+    let pair = depot().size_bytes(SMALL).start();
+    let old = image(&pair, "old", MIB);
+    import(&pair.a, &old).ok();
+    let mut caller =
+        std::os::unix::net::UnixStream::connect(pair.a.settings.dir.join("control")).unwrap();
+    caller.write_all(b"\"import\"\n").unwrap();
+    BufReader::new(&caller).read_line(&mut String::new()).unwrap();
+    // Without its newline, the last piece is read only once the socket is closed.
+    let end =
+        json!({"end": {"source": "zeros", "bytes": SMALL, "identity": null, "in_use": false}});
+    caller.write_all(end.to_string().as_bytes()).unwrap();
+    drop(caller);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_equal(&old, &pair.a.read_only_uri());
 }

@@ -249,3 +249,16 @@ fn every_state_has_a_section() {
         assert!(RUNBOOK.contains(&format!("\n## {state}\n")), "{state}");
     }
 }
+
+#[test]
+fn equal_rows_that_the_winner_lacks_are_each_listed() {
+    let place = tempfile::tempdir().unwrap();
+    let script = format!(
+        "CASE=case LIVE=live FILES=db MISSING=missing; mkdir case live
+        sqlite3 live/db 'CREATE TABLE sales (fare); INSERT INTO sales VALUES (5)'; cp live/db case
+        sqlite3 case/db 'INSERT INTO sales VALUES (5), (7), (7)'\n{}cat missing",
+        commands(4..=4, "psql")
+    );
+    let listed = run(tied_command("bash").args(["-ec", &script]).current_dir(place.path())).ok();
+    assert_eq!(Vec::from_iter(listed.lines().skip(1)), ["5", "7", "7"]);
+}

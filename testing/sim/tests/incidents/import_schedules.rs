@@ -32,6 +32,7 @@ struct Depot {
     /// What each node's disks have yet to do.
     chores: [VecDeque<Effect>; 2],
     link: Option<u64>,
+    stays_apart: bool,
     /// By their receivers.
     messages: [BTreeMap<Lane, VecDeque<Bytes>>; 2],
     /// There is one in so many turns.
@@ -68,6 +69,7 @@ impl Depot {
             clocks,
             chores,
             link,
+            stays_apart: false,
             messages,
             turns_per_fault: u32::MAX,
             last_id,
@@ -106,7 +108,7 @@ impl Depot {
         if self.rng.u32(..self.turns_per_fault) == 0 {
             self.fail();
         }
-        if self.link.is_none() && self.rng.u8(..4) == 0 {
+        if self.link.is_none() && !self.stays_apart && self.rng.u8(..4) == 0 {
             let link = self.next_id();
             self.link = Some(link);
             Side::BOTH.into_iter().for_each(|side| self.tell(side, Event::LinkUp(link)));
@@ -362,4 +364,50 @@ fn what_was_sent_in_advance_is_not_used_once_the_peers_volume_has_changed() {
     assert!(depot.finish(Side::A, 1));
     depot.heal(Side::A);
     assert_eq!(depot.read(Side::B, Export::Volume)[20], 0);
+}
+
+#[test]
+fn the_peer_keeps_each_sale_that_it_has_until_it_has_the_copy_that_an_import_left() {
+    // How many of the sales b's disk could give by itself.
+    let kept_on_b = |depot: &Depot, sales: &[u8]| {
+        let mut alone = Depot::new(1);
+        (alone.disks, alone.stays_apart) = (depot.disks.clone(), true);
+        alone.nodes[Side::B] = open(&mut alone.disks[Side::B], Rng::with_seed(1));
+        alone.clocks = [Duration::from_secs(60); 2];
+        alone.run_until(20, |_| false);
+        let copies = alone.nodes[Side::B].copies().into_iter().map(|it| Export::Copy(it.id));
+        let exports = Vec::from_iter(copies.chain([Export::Volume]));
+        let mut has = |block: usize, export| {
+            let read = Request::Read { export, offset: (block * BLOCK_BYTES) as u64, length: 4096 };
+            matches!(alone.ask(Side::B, read), Some(Reply::Data(it)) if it[0][0] == sales[block])
+        };
+        (0..sales.len()).filter(|&block| exports.iter().any(|&it| has(block, it))).count()
+    };
+    // The second cut finds b with none, some or all of the sales of the first.
+    for turns_between_cuts in (0..40).step_by(2) {
+        let mut depot = Depot::new(turns_between_cuts.into());
+        depot.heal(Side::A);
+        let mut sales = Vec::from_iter((0..10).map(|block| depot.sell(Side::A, block)));
+        depot.stays_apart = true;
+        depot.cut();
+        sales.extend((10..30).map(|block| depot.sell(Side::A, block)));
+        depot.stays_apart = false;
+        depot.run_until(turns_between_cuts, |_| false);
+        depot.stays_apart = true;
+        depot.cut();
+        depot.sell(Side::A, 40);
+        depot.command(Side::A, Command::BeginImport).unwrap();
+        let write = DraftStep::Write(vec![(0, vec![7; 30 * BLOCK_BYTES].into())]);
+        depot.command(Side::A, Command::Draft(1, write)).unwrap();
+        assert!(depot.finish(Side::A, 1));
+        let before = kept_on_b(&depot, &sales);
+        assert!(before >= 10);
+        depot.stays_apart = false;
+        for _ in 0..50 {
+            depot.run_until(2, |_| false);
+            assert!(kept_on_b(&depot, &sales) >= before, "after {turns_between_cuts} turns");
+        }
+        depot.heal(Side::A);
+        assert_eq!(depot.read(Side::B, Export::Volume)[..30], [7; 30]);
+    }
 }
