@@ -32,7 +32,7 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Evict(Whose::Own) | Command::EvictExactly(Whose::Own, _) => {
             "take the hold from this node's clients".to_owned()
         }
-        Command::TakeBackups => "give backups without the other node".into(),
+        Command::TakeBackups { .. } => "give backups without the other node".into(),
         Command::Unfence | Command::UnfenceExactly(_) => {
             "let this node's fenced clients write again".to_owned()
         }

@@ -51,6 +51,8 @@ pub(crate) struct Instants {
     pub(crate) baton: Baton,
     /// An operator has said that the other node gives no backups, and this one has run ever since.
     pub(crate) is_survivor: bool,
+    /// See [`Status::outage`](crate::Status::outage).
+    pub(crate) outage: Option<u64>,
 }
 
 impl Owner {

@@ -124,7 +124,7 @@ pub(super) fn take_backups(directory: &Directory, consent: &Consent) -> Result<(
          {node} lacks. Keep the last of those first."
     );
     confirm(&consequences, consent.yes)?;
-    client::ask(directory, &Query::TakeBackups)?;
+    client::ask(directory, &Query::TakeBackups { outage: status.outage })?;
     if consent.json {
         return print_json(&json!({ "accepted": true }));
     }

@@ -66,7 +66,7 @@ impl Connection {
                 | Query::TakeHold(_)
                 | Query::ReleaseHold(_)
                 | Query::Unfence(_)
-                | Query::TakeBackups
+                | Query::TakeBackups { .. }
                 | Query::ReloadKeys
                 | Query::Empty
                 | Query::Grow { .. }

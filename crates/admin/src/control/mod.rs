@@ -57,7 +57,10 @@ pub enum Query {
     /// From this node's.
     ReleaseHold(ShownClients),
     Unfence(ShownClients),
-    TakeBackups,
+    /// Only in the outage that the status had when the operator was asked.
+    TakeBackups {
+        outage: Option<u64>,
+    },
     Empty,
     Grow {
         size_bytes: u64,

@@ -135,7 +135,7 @@ mod tests {
             (Query::Succession, [true, true]),
             (Query::Set(vec!["reserve=5%".parse().unwrap()]), [false, true]),
             (Query::Set(vec!["nbd_insecure=true".parse().unwrap()]), [false, false]),
-            (Query::TakeBackups, [false, false]),
+            (Query::TakeBackups { outage: None }, [false, false]),
             (Query::Withdraw, [false, false]),
             (Query::PreviewAccept, [false, false]),
             (Query::Accept(acceptance), [false, false]),

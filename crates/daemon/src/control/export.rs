@@ -27,7 +27,6 @@ pub(super) fn send(
 ) -> Result<()> {
     let report = handle.report()?;
     let snapshot = report.snapshots.iter().find(|it| it.copy_id().ok() == copy);
-    let size_bytes = report.size_of(copy);
     let edition = || match copy.map(|id| handle.command(Command::Edition(id))).transpose()? {
         Some(Answer::Edition(edition)) => anyhow::Ok(edition),
         _ => Ok(0),
@@ -44,9 +43,17 @@ pub(super) fn send(
         },
     };
     let output = BufWriter::with_capacity(READ_BYTES / 16, socket);
-    let transfer =
-        Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() };
-    let mut sent = transfer.run(flaw);
+    // A new disk may have learnt the size while the instant was awaited.
+    let sized = || {
+        anyhow::Ok(if copy.is_some() {
+            report.size_of(copy)
+        } else {
+            handle.report()?.size_of(None)
+        })
+    };
+    let mut sent = sized().and_then(|size_bytes| {
+        Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() }.run(flaw)
+    });
     let has_gone =
         |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
     if sent.as_ref().is_err_and(has_gone) && (copy.is_none() || snapshot.is_some()) {

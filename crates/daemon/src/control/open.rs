@@ -32,6 +32,8 @@ pub(super) fn serve(handle: &Handle, subject: Subject, mut socket: &Socket) -> R
     write_line(&mut socket, &Response::Done)?;
     // Or the caller might read some of the greeting along with that line.
     socket.read_exact(&mut [0])?;
+    // A new disk may have learnt the size while the instant was awaited.
+    let report = handle.report()?;
     let size_bytes = report.size_of(if let Export::Copy(id) = export { Some(id) } else { None });
     let offer = nbd::Export {
         name: report.status.volume,

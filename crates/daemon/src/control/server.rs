@@ -50,7 +50,7 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
         }
         Query::Fingerprint(subject) => handle.command(Command::Fingerprint(subject)).map(response),
         Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
-        Query::TakeBackups => decide(Command::TakeBackups),
+        Query::TakeBackups { outage } => decide(Command::TakeBackups { outage }),
         Query::Empty => decide(Command::Empty),
         Query::Grow { size_bytes } => decide(Command::Grow { size_bytes }),
         Query::Release(copy) => decide(Command::Release(copy)),

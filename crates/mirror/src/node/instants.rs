@@ -76,7 +76,10 @@ impl Node {
         if session.is_some() && self.instants.was_in_use_here {
             self.instants.baton.claim(&mut self.parts.out);
         }
-        self.instants.is_survivor &= !self.phase.peer_has_disk();
+        let is_alone = !self.phase.peer_has_disk();
+        let micros = || u64::try_from(self.parts.versions.unix_time().as_micros()).ok();
+        self.instants.outage = is_alone.then(|| self.instants.outage.or_else(micros)).flatten();
+        self.instants.is_survivor &= is_alone;
         for (owner, asked_at) in std::mem::take(&mut self.instants.wanted) {
             self.try_instant(owner, asked_at);
         }

@@ -1,7 +1,7 @@
 //! Taking and releasing a snapshot, and when the operator is answered.
 
 use super::state::{Node, Phase};
-use crate::api::{Answer, Asker, CommandId, CopyId, Denial, Refusal, SnapshotInfo};
+use crate::api::{Answer, Asker, BackupFlaw, CommandId, CopyId, Denial, Refusal, SnapshotInfo};
 use crate::instants::Owner;
 use crate::versions::Wish;
 
@@ -12,9 +12,12 @@ impl Node {
     }
 
     /// A node that may give no backup gives none by way of a snapshot either, unless that was fit to be one.
+    /// During a loss none is: it may be older than the only backup of the lost writes.
     pub fn may_open_snapshot(&self, id: CopyId) -> Result<(), Denial> {
         let flaw = self.parts.versions.snapshots().get(id).and_then(|it| it.listing.wish.flaw);
-        let flaw = flaw.and_then(|_| self.backup_flaw(self.settled_at()));
+        let flaw = self
+            .backup_flaw(self.settled_at())
+            .filter(|&it| flaw.is_some() || it == BackupFlaw::Loss);
         flaw.map_or(Ok(()), |flaw| Err(Denial::NoBackup(flaw)))
     }
 

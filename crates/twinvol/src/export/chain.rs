@@ -3,35 +3,46 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use twinvol_admin::report::snapshots::SnapshotReport;
+use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
-use super::qcow2::{Format, Label, MAGIC, MAX_BACKING_NAME_BYTES};
+use super::full::{self, ReadSnapshot};
+use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
 use crate::args;
 
 /// A longer one has a loop.
 const LONGEST_CHAIN: usize = 10_000;
+const REMEDY: &str = "name the right one with --backing, or take a full backup";
 
-/// Empty unless it is a regular file that can be read.
-fn first_block(path: &Path) -> Vec<u8> {
-    let (mut bytes, file) = (Vec::new(), path.is_file().then(|| File::open(path).ok()).flatten());
-    file.map(|it| it.take(BLOCK_BYTES as u64).read_to_end(&mut bytes));
-    bytes
+/// `None` unless it is a regular file, and a qcow2 image.
+fn header_of(path: &Path) -> io::Result<Option<Header>> {
+    let mut bytes = Vec::new();
+    if path.is_file() {
+        File::open(path)?.take(BLOCK_BYTES as u64).read_to_end(&mut bytes)?;
+    }
+    Ok(Header::read(&bytes))
+}
+
+/// `None` if it is not at hand.
+fn length_of(path: &Path) -> Result<Option<u64>> {
+    match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => Ok(Some(found.with_context(|| cannot_read(path))?.len())),
+    }
+}
+
+fn cannot_read(path: &Path) -> String {
+    format!("cannot read the older backup {}", path.display())
 }
 
 fn beside(file: &Path, name: &[u8]) -> PathBuf {
     file.with_file_name(".").join(OsStr::from_bytes(name))
-}
-
-/// The file that an incremental backup lies over.
-fn under(path: &Path) -> Option<PathBuf> {
-    Some(beside(path, &Label::read(&first_block(path))?.backing))
 }
 
 /// Neither need exist.
@@ -42,11 +53,19 @@ fn is_same(a: &Path, b: &Path) -> bool {
     a.is_some() && a == b
 }
 
-/// Before a file is replaced.
-pub(super) fn check_nothing_lies_over(file: &Path) -> Result<()> {
+/// Before a name is given to a backup. One that is missing under a chain may be made again.
+pub(super) fn check_nothing_lies_over(
+    file: &Path,
+    snapshot: Option<CopyId>,
+    format: Format,
+) -> Result<()> {
+    let is_free = !file.metadata().is_ok_and(|it| it.len() > 0);
     for other in file.with_file_name(".").read_dir().into_iter().flatten().flatten() {
+        let Ok(Some(Header { label, .. })) = header_of(&other.path()) else { continue };
+        let is_meant =
+            label.format == format && label.since.is_some_and(|it| Some(it.0) == snapshot);
         ensure!(
-            !under(&other.path()).is_some_and(|it| is_same(&it, file)),
+            (is_free && is_meant) || !is_same(&beside(file, &label.backing), file),
             "the incremental backup {} lies over {}, and would be spoilt; choose another name, or \
              remove that one first",
             other.file_name().display(),
@@ -61,58 +80,103 @@ pub(super) fn label(
     args: &args::Export,
     snapshot: Option<&SnapshotReport>,
     since: &SnapshotReport,
+    read: ReadSnapshot,
 ) -> Result<Label> {
     let likely = [".qcow2", ".img", ".raw"].map(|it| format!("{}{it}", since.name).into_bytes());
     let written = |name: &&Vec<u8>| Some(beside(&args.file, name).metadata().ok()?.modified().ok());
     let newest = likely.iter().filter(|it| written(it).is_some()).max_by_key(written);
     let given = args.backing.as_ref().map(|it| it.as_os_str().as_bytes());
-    let backing = given.unwrap_or(newest.unwrap_or(&likely[0])).to_vec();
+    let backing = given.unwrap_or(newest.unwrap_or(&likely[0]));
+    // QEMU takes what precedes such a colon for a protocol.
+    let has_colon = backing.iter().find(|it| b":/".contains(it)) == Some(&b':');
+    let backing = [if has_colon { &b"./"[..] } else { b"" }, backing].concat();
     ensure!(
         (1..=MAX_BACKING_NAME_BYTES).contains(&backing.len()),
         "the path after --backing must have 1 to {MAX_BACKING_NAME_BYTES} bytes; use a relative one"
     );
     let older = beside(&args.file, &backing);
-    let chain = std::iter::successors(Some(older.clone()), |it| under(it));
-    ensure!(
-        !chain.take(LONGEST_CHAIN).any(|it| is_same(&it, &args.file)),
-        "the changes need the backup of {} and all under it, so they cannot take its place; choose \
-         another name",
-        since.name
-    );
+    let format = format_of(&older, since)?;
+    check_chain(&args.file, older.clone(), format, since)?;
+    check_is_of(&older, format, since, read)?;
     let snapshot = snapshot.map(SnapshotReport::copy_id).transpose()?;
-    Ok(Label { format: format_of(&older, since)?, backing, snapshot })
+    Ok(Label { format, backing, snapshot, since: Some((since.copy_id()?, since.size_bytes)) })
 }
 
 fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {
-    let (path, name, ending) =
-        (older.display(), &since.name, older.extension().and_then(OsStr::to_str));
-    let first = first_block(older);
-    let Some(found) = older.metadata().ok().filter(|_| !first.is_empty()) else {
-        let format = match ending {
-            Some("qcow2") => Format::Qcow2,
-            Some("img" | "raw") => Format::Raw,
-            _ => bail!(
-                "{path} cannot be read here, so its name must show its format; end a full backup's \
-                 in .img or .raw, and an incremental one's in .qcow2"
-            ),
-        };
-        eprintln!(
-            "It lies over {path}, as {}. If the backup of {name} is another: qemu-img rebase -u -b \
-             OLDER -F raw|qcow2 FILE",
-            format.name()
+    let (path, ending) = (older.display(), older.extension().and_then(OsStr::to_str));
+    if let Some(length) = length_of(older)? {
+        // A raw image may well begin like one.
+        let is_qcow2 = header_of(older).with_context(|| cannot_read(older))?.is_some()
+            && (ending == Some("qcow2") || length != since.size_bytes);
+        return Ok(if is_qcow2 { Format::Qcow2 } else { Format::Raw });
+    }
+    let format = match ending {
+        Some("qcow2") => Format::Qcow2,
+        Some("img" | "raw") => Format::Raw,
+        _ => bail!(
+            "{path} cannot be read here, so its name must show its format; end a full backup's in \
+             .img or .raw, and an incremental one's in .qcow2"
+        ),
+    };
+    eprintln!(
+        "It lies over {path}, as {}, which is not here to be checked. If the backup of {} is another: \
+         qemu-img rebase -u -b OLDER -F raw|qcow2 FILE",
+        format.name(),
+        since.name
+    );
+    Ok(format)
+}
+
+/// Each backup under the new `file` must be whole, as far down as they are at hand.
+fn check_chain(
+    file: &Path,
+    mut older: PathBuf,
+    mut format: Format,
+    since: &SnapshotReport,
+) -> Result<()> {
+    let mut size_bytes = since.size_bytes;
+    for _ in 0..LONGEST_CHAIN {
+        ensure!(
+            !is_same(&older, file),
+            "the changes need the backup of {} and all under it, so they cannot take its place; \
+             choose another name",
+            since.name
         );
-        return Ok(format);
+        let Some(length) = length_of(&older)? else { return Ok(()) };
+        let broken = format!("{} is cut short, compressed or no backup; {REMEDY}", older.display());
+        if format == Format::Raw {
+            ensure!(length >= size_bytes && length.is_multiple_of(BLOCK_BYTES as u64), broken);
+            return Ok(());
+        }
+        let header = header_of(&older).with_context(|| cannot_read(&older))?;
+        let label = header.filter(|it| length >= it.least_file_bytes).context(broken)?.label;
+        if label.backing.is_empty() {
+            return Ok(());
+        }
+        size_bytes = label.since.map_or(BLOCK_BYTES as u64, |it| it.1);
+        // Or the path would grow with each file.
+        let directory = older.with_file_name(".").canonicalize()?;
+        (older, format) = (directory.join(OsStr::from_bytes(&label.backing)), label.format);
+    }
+    bail!("the backups under {} lie over each other in a loop; {REMEDY}", older.display())
+}
+
+fn check_is_of(
+    older: &Path,
+    format: Format,
+    since: &SnapshotReport,
+    read: ReadSnapshot,
+) -> Result<()> {
+    let (Some(length), id) = (length_of(older)?, since.copy_id()?) else { return Ok(()) };
+    let is_right = match format {
+        Format::Qcow2 => header_of(older)?.is_some_and(|it| it.label.snapshot == Some(id)),
+        Format::Raw => length == since.size_bytes && full::is_of(&File::open(older)?, id, read)?,
     };
     ensure!(
-        Label::read(&first).and_then(|it| it.snapshot).is_none_or(|it| it.to_string() == since.id),
-        "{path} is the backup of another snapshot than today's {name}; name the right one with --backing"
+        is_right,
+        "{} is the backup of another snapshot than today's {}, or of none; {REMEDY}",
+        older.display(),
+        since.name
     );
-    // The two nodes' clocks may differ by that much.
-    if found.mtime().cast_unsigned().saturating_add(60) < since.created_unix_seconds {
-        eprintln!("WARNING: {path} is older than the snapshot {name}, and may not be its backup.");
-    }
-    // A raw image may well begin with those bytes.
-    let is_qcow2 =
-        first.starts_with(&MAGIC) && (ending == Some("qcow2") || found.len() != since.size_bytes);
-    Ok(if is_qcow2 { Format::Qcow2 } else { Format::Raw })
+    Ok(())
 }

@@ -89,6 +89,10 @@ impl Draft {
         self.file.sync_all()
     }
 
+    pub(super) fn file(&self) -> &File {
+        &self.file
+    }
+
     pub(super) fn rename(&self, name: &Path) -> io::Result<()> {
         fs::rename(&self.path, name)
     }

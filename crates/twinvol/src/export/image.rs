@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Result, anyhow, ensure};
 use rustix::fs::SeekFrom;
@@ -11,15 +12,15 @@ use rustix::io::Errno;
 use twinvol_admin::report::Range;
 use twinvol_host::directory::{Directory, sync_directory};
 use twinvol_host::units::{blocks, size};
-use twinvol_mirror::Loss;
+use twinvol_mirror::{BackupFlaw, CopyId, Loss};
 use twinvol_store::BLOCK_BYTES;
 
-use super::chain;
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::qcow2::Label;
+use super::qcow2::{Format, Label};
 use super::run::Run;
 use super::stream::Stream;
+use super::{chain, full};
 use crate::args;
 
 const BLANK: &str = "this image would be blank, and the earlier one is not";
@@ -68,12 +69,22 @@ impl Output {
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
     pub(super) possible_losses: Vec<Loss>,
+    /// What had the name before the image's moment. Anything else may be newer.
+    earlier: Option<Occupant>,
+    snapshot: Option<CopyId>,
     output: Output,
     /// If it has only the changes since a snapshot.
     overlay: Option<Overlay>,
     size_bytes: u64,
     data_bytes: u64,
     unreadable_blocks: u64,
+}
+
+/// The inode and the time of a file that holds something.
+type Occupant = (u64, Option<SystemTime>);
+
+fn occupant(path: &Path) -> Option<Occupant> {
+    path.metadata().ok().filter(|it| it.len() > 0).map(|it| (it.ino(), it.modified().ok()))
 }
 
 impl<'a> Image<'a> {
@@ -94,6 +105,8 @@ impl<'a> Image<'a> {
         Ok(Image {
             args,
             possible_losses,
+            earlier: occupant(&args.file),
+            snapshot: None,
             output,
             overlay,
             size_bytes,
@@ -107,27 +120,49 @@ impl<'a> Image<'a> {
     }
 
     /// Before any block.
-    pub(super) fn be_of(&mut self, size_bytes: u64, changes: Option<Label>) {
+    pub(super) fn be_of(
+        &mut self,
+        snapshot: Option<CopyId>,
+        size_bytes: u64,
+        changes: Option<Label>,
+    ) -> Result<()> {
         self.overlay = changes.map(|label| Overlay::new(label, size_bytes, self.is_stream()));
-        self.size_bytes = size_bytes;
+        (self.snapshot, self.size_bytes) = (snapshot, size_bytes);
+        self.check_spoils_no_chain()
     }
 
-    /// A volume that may lack writes is given with a warning, but not in place of another image.
+    fn check_spoils_no_chain(&self) -> Result<()> {
+        let file = match &self.output.destination {
+            Destination::File(_) => Some(self.args.file.clone()),
+            Destination::Stream(it) => fs::read_link(it.link()).ok().filter(|it| it.is_file()),
+        };
+        let format = if self.args.since.is_some() { Format::Qcow2 } else { Format::Raw };
+        file.map_or(Ok(()), |it| chain::check_nothing_lies_over(&it, self.snapshot, format))
+    }
+
+    /// What may lack writes is no backup, even in a new file: the job would never ask the other node.
     pub(super) fn admit_flaw(&self, flaw: impl std::fmt::Display) -> Result<()> {
-        let args::Export { file, salvage, .. } = self.args;
-        match self.output.destination {
-            _ if *salvage => {}
-            Destination::File(_) => ensure!(
-                !file.metadata().is_ok_and(|found| found.len() > 0),
-                "{flaw}, so {} is left as it is; export on the other node, choose another name, or pass --salvage",
-                file.display()
-            ),
-            Destination::Stream(_) => anyhow::bail!(
-                "{flaw}, so nothing was sent; export on the other node, name a new file, or pass --salvage"
-            ),
-        }
+        let outcome = match self.earlier {
+            _ if self.is_stream() => "nothing was sent".into(),
+            Some(_) => format!("{} is left as it is", self.args.file.display()),
+            None => "no image was written".into(),
+        };
+        ensure!(
+            self.args.salvage,
+            "{flaw}, so {outcome}; export on the other node, or pass --salvage"
+        );
         eprintln!("WARNING: {flaw}.");
         Ok(())
+    }
+
+    pub(super) fn replaces_file(&self) -> bool {
+        !self.is_stream() && self.earlier.is_some()
+    }
+
+    /// A snapshot was fit when it was taken, but the backup that it replaces may be later than that.
+    pub(super) fn admit_flaw_since_snapshot(&self, flaw: BackupFlaw) -> Result<()> {
+        let may_replace = self.replaces_file() || (self.is_stream() && flaw == BackupFlaw::Loss);
+        if may_replace { self.admit_flaw(flaw) } else { Ok(()) }
     }
 
     /// In the order of the offsets.
@@ -208,6 +243,16 @@ impl<'a> Image<'a> {
         };
         // An export can take hours, in which something else may have taken the name.
         check_file(args)?;
+        self.check_spoils_no_chain()?;
+        let _or_it_is_compared = self
+            .snapshot
+            .filter(|_| self.unreadable_blocks == 0)
+            .map(|it| full::mark(draft.file(), it));
+        ensure!(
+            occupant(&args.file).is_none_or(|it| Some(it) == self.earlier),
+            "{} was written during this export, and may be newer, so it is left as it is; export again",
+            args.file.display()
+        );
         // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
         if self.data_bytes == 0 && args.since.is_none() && has_data(&args.file) {
             self.admit_flaw(BLANK)?;
@@ -246,7 +291,7 @@ fn check_file(args: &args::Export) -> Result<()> {
         existing.len() == 0 || args.overwrite,
         "{path} already holds something; choose another name, or pass --overwrite"
     );
-    chain::check_nothing_lies_over(&args.file)
+    Ok(())
 }
 
 /// Whether it is more than a hole. One that cannot be examined may be.

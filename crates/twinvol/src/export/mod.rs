@@ -3,6 +3,7 @@
 
 mod chain;
 mod draft;
+mod full;
 mod image;
 mod overlay;
 mod qcow2;
@@ -14,13 +15,15 @@ use std::io;
 use anyhow::{Result, bail, ensure};
 use twinvol_admin::control::client::{Connection, unexpected};
 use twinvol_admin::control::{Query, Response, Since};
+use twinvol_admin::report::health::MEMO_LOST;
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{Range, Report};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
-use twinvol_mirror::{BackupFlaw, CopyId, Export, Offline, Refusal, Walked};
+use twinvol_mirror::{BackupFlaw, CopyId, Export, Freshness, Offline, Refusal, State, Walked};
 use twinvol_store::BLOCK_BYTES;
 
+use self::full::{ReadSnapshot, Visit};
 use self::image::Image;
 use crate::args;
 
@@ -34,7 +37,7 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
     }
     let mut image = Image::begin(args)?;
     match Connection::open(&directory)? {
-        Some(daemon) => read_from_daemon(&directory, &daemon.report()?, &mut image)?,
+        Some(daemon) => read_from_daemon(&directory, daemon, &mut image)?,
         None => read_from_disk(&directory, &mut image)?,
     }
     image.finish()
@@ -45,6 +48,7 @@ fn choose<'a>(
     image: &mut Image<'_>,
     all: &'a [SnapshotReport],
     volume_bytes: u64,
+    read: ReadSnapshot,
 ) -> Result<[Option<&'a SnapshotReport>; 2]> {
     let held =
         |name: &Option<String>| name.as_ref().map(|it| SnapshotReport::held(all, it)).transpose();
@@ -62,8 +66,9 @@ fn choose<'a>(
         let then = flaw.map(|flaw| format!("node {node} said when it took {name}: {flaw}"));
         then.into_iter().try_for_each(|it| image.admit_flaw(it))?;
     }
-    let label = since.map(|since| chain::label(image.args, snapshot, since)).transpose()?;
-    image.be_of(snapshot.map_or(volume_bytes, |it| it.size_bytes), label);
+    let label = since.map(|since| chain::label(image.args, snapshot, since, read)).transpose()?;
+    let id = snapshot.map(SnapshotReport::copy_id).transpose()?;
+    image.be_of(id, snapshot.map_or(volume_bytes, |it| it.size_bytes), label)?;
     Ok([snapshot, since])
 }
 
@@ -71,19 +76,66 @@ fn is_partial(report: &Report, id: CopyId) -> bool {
     report.copies.iter().any(|copy| copy.partial && copy.id == id.to_string())
 }
 
-fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_>) -> Result<()> {
-    let mut daemon = Connection::require(directory)?;
-    let [snapshot, since] = choose(image, &before.snapshots, before.size_of(image.args.copy))?
+/// A daemon of 0.1.0 names no flaw, so its report has to show that there is none.
+fn unspoken_flaw(report: &Report) -> Option<BackupFlaw> {
+    match report.status.freshness {
+        _ if !report.version.starts_with("0.1.") => None,
+        _ if !report.status.losses.is_empty() => Some(BackupFlaw::Loss),
+        _ if report.has(MEMO_LOST) => Some(BackupFlaw::MemoLost),
+        Freshness::Behind => Some(BackupFlaw::Behind),
+        Freshness::Current if report.status.state != State::Diverged => None,
+        Freshness::Current | Freshness::PossiblyBehind => Some(BackupFlaw::Apart),
+    }
+}
+
+fn read_snapshot(directory: &Directory, id: CopyId, visit: &mut Visit) -> Result<()> {
+    let (mut daemon, mut data) = (Connection::require(directory)?, Vec::new());
+    let mut response = daemon.ask(&Query::Export { copy: Some(id), since: None })?;
+    loop {
+        match response {
+            Response::Data(range) => {
+                data.resize(usize::try_from(range.length)?, 0);
+                daemon.read_data(&mut data)?;
+                visit(range.offset, Some(&data))?;
+            }
+            Response::Unreadable(range) => visit(range.offset, None)?,
+            Response::Done => return Ok(()),
+            _ => return Err(unexpected()),
+        }
+        response = daemon.next_response()?;
+    }
+}
+
+fn read_from_daemon(
+    directory: &Directory,
+    daemon: Connection,
+    image: &mut Image<'_>,
+) -> Result<()> {
+    let (before, copy) = (daemon.report()?, image.args.copy);
+    let read: ReadSnapshot = &mut |id, visit| read_snapshot(directory, id, visit);
+    let [snapshot, since] = choose(image, &before.snapshots, before.size_of(copy), read)?
         .map(|it| it.map(SnapshotReport::copy_id).transpose());
     let since = since?.map(|snapshot| Since { snapshot, announces: image.is_stream() });
-    let mut response = daemon.ask(&Query::Export { copy: snapshot?.or(image.args.copy), since })?;
+    let (snapshot, mut daemon) = (snapshot?, Connection::require(directory)?);
+    let mut response = daemon.ask(&Query::Export { copy: snapshot.or(copy), since })?;
     // The image's moment lies between the two reports.
-    if let Some(id) = image.args.copy
-        && (is_partial(before, id) || is_partial(&Connection::require(directory)?.report()?, id))
-    {
-        eprintln!("{PARTIAL}");
+    let after = Connection::require(directory)?.report()?;
+    let unspoken = unspoken_flaw(&before).or(unspoken_flaw(&after));
+    if snapshot.is_some() {
+        let flaw = after.status.backup_flaw.or(unspoken);
+        flaw.into_iter().try_for_each(|it| image.admit_flaw_since_snapshot(it))?;
+    } else if let Some(id) = copy {
+        if is_partial(&before, id) || is_partial(&after, id) {
+            eprintln!("{PARTIAL}");
+        }
+    } else {
+        unspoken.into_iter().try_for_each(|it| image.admit_flaw(it))?;
     }
-    image.possible_losses.clone_from(&before.status.possible_losses);
+    ensure!(
+        snapshot.is_some() || before.size_of(copy) == after.size_of(copy),
+        "the volume grew on this node as the export began, so no image was written; export again"
+    );
+    image.possible_losses = [before.status.possible_losses, after.status.possible_losses].concat();
     let mut data = Vec::new();
     loop {
         match response {
@@ -110,9 +162,17 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let memo = MemoFile::peek(directory.memo());
     let store = Offline::with_memo(&mut files, memo.as_deref())?;
     let snapshots = SnapshotReport::list(store.snapshots(), None);
-    let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy))?;
+    let read: ReadSnapshot =
+        &mut |id, visit| Ok(store.read_all(&mut files, Export::Copy(id), visit)?);
+    let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy), read)?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
+        let has_loss = store.has_loss(memo.as_deref())?;
+        image.admit_flaw_since_snapshot(if has_loss {
+            BackupFlaw::Loss
+        } else {
+            BackupFlaw::Stopped
+        })?;
         Export::Copy(snapshot.copy_id()?)
     } else {
         check_stopped(image, &store, memo.as_deref(), files.home())?;
@@ -168,11 +228,14 @@ fn check_stopped(
     };
     let Some(flaw) = flaw else {
         if args.copy.is_none() {
-            // A disk that has been taken to another machine has none, and must still give a new image.
-            if store.has_lost_memo(memo)? {
-                image.admit_flaw(BackupFlaw::MemoLost)?;
+            // A disk that has been taken to another machine has no memo, and must still give a new image.
+            let lost_memo = store.has_lost_memo(memo)?.then_some(BackupFlaw::MemoLost);
+            for flaw in lost_memo.into_iter().chain([BackupFlaw::Stopped]) {
+                match image.is_stream() || image.replaces_file() {
+                    true => image.admit_flaw(flaw)?,
+                    false => eprintln!("WARNING: {flaw}."),
+                }
             }
-            image.admit_flaw(BackupFlaw::Stopped)?;
         }
         return Ok(());
     };

@@ -2,23 +2,28 @@
 //! so that it can go to a pipe:
 //!
 //! ```text
-//! | header | data ... | its L2 table | data ... | its L2 table | reference counts | their table | L1 |
+//! | header | data ... | its L2 table | ... | reference counts | their table | L1 | an empty bitmap |
 //! ```
 //!
 //! Only the header depends on what follows, and on no more than its length.
+//!
+//! QEMU reads zeros beyond a file's end, and zeros in a table mean "as in the older backup". But it
+//! refuses a file whose directory of bitmaps is zeros. So that comes last, and none that is cut short opens.
 
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
-pub(super) const MAGIC: [u8; 4] = *b"QFI\xfb";
+const MAGIC: [u8; 4] = *b"QFI\xfb";
 pub(super) const MAX_BACKING_NAME_BYTES: usize = 1023;
 const BACKING_FORMAT: u32 = 0xe279_2aca;
 /// An extension of our own, which QEMU passes over.
 const SNAPSHOT: u32 = u32::from_be_bytes(*b"twin");
-/// After these come the two extensions, the end of those, and the backing file's name.
+const BITMAPS: u32 = 0x2385_2875;
+const BITMAP_NAME: [u8; 8] = *b"complete";
+const BITMAP_ENTRY_BYTES: u64 = 32;
+/// After these come the extensions, the end of those, and the backing file's name.
 const FIXED_BYTES: usize = 104;
-const SNAPSHOT_AT: usize = FIXED_BYTES + 16;
-const NAME_AT: usize = SNAPSHOT_AT + 16 + 8;
+const HAS_BITMAPS: u64 = 1;
 const HAS_SUBCLUSTERS: u64 = 1 << 4;
 /// In an entry: nothing else refers to its cluster.
 const COPIED: u64 = 1 << 63;
@@ -29,7 +34,7 @@ const MOST_BYTES_IN_SMALL_CLUSTERS: u64 = 7 << 40;
 /// Some bytes of the file, with their offset.
 pub(super) type Piece = (u64, Vec<u8>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Format {
     Raw,
     Qcow2,
@@ -42,6 +47,15 @@ pub(super) struct Label {
     pub(super) format: Format,
     /// The one that this is the backup of.
     pub(super) snapshot: Option<CopyId>,
+    /// The one that the older backup is of, and its size. 0.2.0 did not record them.
+    pub(super) since: Option<(CopyId, u64)>,
+}
+
+/// Of any qcow2 image, whoever has written or rewritten it.
+pub(super) struct Header {
+    pub(super) label: Label,
+    /// A shorter file lacks something that the header points to.
+    pub(super) least_file_bytes: u64,
 }
 
 impl Format {
@@ -50,20 +64,49 @@ impl Format {
     }
 }
 
-impl Label {
-    /// `None` unless [`Layout::header`] has made this, and no tool has rewritten it.
-    pub(super) fn read(header: &[u8]) -> Option<Label> {
-        let word = |at: usize| Some(u32::from_be_bytes(*header.get(at..)?.first_chunk()?));
-        (header.starts_with(&MAGIC) && word(SNAPSHOT_AT)? == SNAPSHOT).then_some(())?;
-        Some(Label {
-            backing: header.get(NAME_AT..)?.get(..word(16)? as usize)?.into(),
-            format: if header[FIXED_BYTES + 8..].starts_with(b"raw") {
-                Format::Raw
-            } else {
-                Format::Qcow2
-            },
-            snapshot: (word(SNAPSHOT_AT + 8)? == 1).then_some(CopyId(word(SNAPSHOT_AT + 12)?)),
-        })
+fn word(bytes: &[u8], at: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
+}
+
+fn long(bytes: &[u8], at: usize) -> Option<u64> {
+    Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
+}
+
+fn find_extension(header: &[u8], kind: u32) -> Option<&[u8]> {
+    let mut at = if word(header, 4)? < 3 { 72 } else { word(header, 100)? as usize };
+    loop {
+        let length = word(header, at + 4)? as usize;
+        if word(header, at).filter(|&it| it != 0)? == kind {
+            return header.get(at + 8..)?.get(..length);
+        }
+        at += 8 + length.next_multiple_of(8);
+    }
+}
+
+fn extension(kind: u32, data: &[u8]) -> Vec<u8> {
+    let length: u32 = small(data.len() as u64);
+    let mut bytes = [&kind.to_be_bytes(), &length.to_be_bytes(), data].concat();
+    bytes.resize(bytes.len().next_multiple_of(8), 0);
+    bytes
+}
+
+impl Header {
+    pub(super) fn read(header: &[u8]) -> Option<Header> {
+        header.starts_with(&MAGIC).then_some(())?;
+        let [format, ours, bitmaps] = [BACKING_FORMAT, SNAPSHOT, BITMAPS]
+            .map(|kind| find_extension(header, kind).unwrap_or_default());
+        let id = |at| word(ours, at + 4).filter(|_| word(ours, at) == Some(1)).map(CopyId);
+        let name = header.get(usize::try_from(long(header, 8)?).ok()?..)?;
+        let label = Label {
+            backing: name.get(..word(header, 16)? as usize)?.into(),
+            format: if format == b"raw" { Format::Raw } else { Format::Qcow2 },
+            snapshot: id(0),
+            since: id(8).zip(long(ours, 16)),
+        };
+        let l1_end = long(header, 40)?.saturating_add(u64::from(word(header, 36)?) * 8);
+        let directory = long(bitmaps, 16).zip(long(bitmaps, 8));
+        let directory_end = directory.map_or(0, |(at, length)| at.saturating_add(length));
+        Some(Header { label, least_file_bytes: l1_end.max(directory_end) })
     }
 }
 
@@ -83,6 +126,8 @@ struct Tail {
     counts: u64,
     count_table: u64,
     l1: u64,
+    bitmap_table: u64,
+    bitmap_directory: u64,
     end: u64,
 }
 
@@ -144,24 +189,27 @@ impl Layout {
         assert!(self.l2.is_none(), "the last table has been ended");
         let whole = |bytes: u64| bytes.next_multiple_of(self.cluster_bytes);
         let (counts, l1_bytes) = (self.length, whole(self.size_bytes.div_ceil(self.span()) * 8));
-        let mut counted = counts + l1_bytes;
+        let mut end = counts + l1_bytes;
         // The counts count their own clusters too.
         loop {
-            let count_table = counts + whole(counted / self.cluster_bytes * 2);
+            let count_table = counts + whole(end / self.cluster_bytes * 2);
             let l1 = count_table + whole((count_table - counts) / self.cluster_bytes * 8);
-            if std::mem::replace(&mut counted, l1 + l1_bytes) == counted {
-                return Tail { counts, count_table, l1, end: counted };
+            let (bitmap_table, bitmap_directory) =
+                (l1 + l1_bytes, l1 + l1_bytes + self.cluster_bytes);
+            if std::mem::replace(&mut end, bitmap_directory + self.cluster_bytes) == end {
+                return Tail { counts, count_table, l1, bitmap_table, bitmap_directory, end };
             }
         }
     }
 
     pub(super) fn file_bytes(&self) -> u64 {
-        self.tail().end
+        self.tail().bitmap_directory + BITMAP_ENTRY_BYTES
     }
 
     /// All that follows the last table, in order.
     pub(super) fn rest(&self) -> impl Iterator<Item = Piece> {
-        let (Tail { counts, count_table, l1, end }, cluster) = (self.tail(), self.cluster_bytes);
+        let Tail { counts, count_table, l1, bitmap_table, bitmap_directory, end } = self.tail();
+        let cluster = self.cluster_bytes;
         let places = (counts..count_table).step_by(small(cluster));
         let ones = places.clone().map(move |at| {
             let left = end / cluster - (at - counts) / 2;
@@ -169,17 +217,33 @@ impl Layout {
         });
         let entries =
             self.l1.iter().map(move |(index, at)| (l1 + index * 8, bytes_of([at | COPIED])));
-        ones.chain([(count_table, bytes_of(places))]).chain(entries)
+        // One entry in its table, no flags, of dirty blocks, a bit for each GiB, and the name's length.
+        let fields = [0, 0, 0, 1, 0, 0, 0, 0, 1, 30, 0, 8, 0, 0, 0, 0];
+        let bitmap = [&bitmap_table.to_be_bytes()[..], &fields, &BITMAP_NAME].concat();
+        ones.chain([(count_table, bytes_of(places))])
+            .chain(entries)
+            .chain([(bitmap_directory, bitmap)])
     }
 
-    pub(super) fn header(&self, Label { backing: name, format, snapshot }: &Label) -> Vec<u8> {
-        let format = format.name();
-        let Tail { count_table, l1, .. } = self.tail();
+    pub(super) fn header(
+        &self,
+        Label { backing: name, format, snapshot, since }: &Label,
+    ) -> Vec<u8> {
+        let Tail { count_table, l1, bitmap_directory, .. } = self.tail();
+        let id = |it: Option<CopyId>| it.map_or(0, |it| 1 << 32 | u64::from(it.0));
+        let (since, since_bytes) = since.unzip();
+        let extensions = [
+            extension(BACKING_FORMAT, format.name().as_bytes()),
+            extension(SNAPSHOT, &bytes_of([id(*snapshot), id(since), since_bytes.unwrap_or(0)])),
+            extension(BITMAPS, &bytes_of([1 << 32, BITMAP_ENTRY_BYTES, bitmap_directory])),
+            extension(0, &[]),
+        ]
+        .concat();
         let short = |number: u64| small::<u32>(number).to_be_bytes();
-        let mut header = [
+        [
             &MAGIC[..],
             &short(3),
-            &(NAME_AT as u64).to_be_bytes(),
+            &((FIXED_BYTES + extensions.len()) as u64).to_be_bytes(),
             &short(name.len() as u64),
             &self.cluster_bytes.ilog2().to_be_bytes(),
             &self.size_bytes.to_be_bytes(),
@@ -192,19 +256,14 @@ impl Layout {
             // No snapshots of QEMU's own.
             &[0; 12],
             &(HAS_SUBCLUSTERS * u64::from(self.has_subclusters())).to_be_bytes(),
-            &[0; 16],
+            &[0; 8],
+            &HAS_BITMAPS.to_be_bytes(),
             // A count has 2^4 bits.
             &short(4),
             &short(FIXED_BYTES as u64),
-            &BACKING_FORMAT.to_be_bytes(),
-            &short(format.len() as u64),
-            format.as_bytes(),
+            &extensions,
+            name,
         ]
-        .concat();
-        header.resize(SNAPSHOT_AT, 0);
-        let ours = [SNAPSHOT, 8, snapshot.is_some().into(), snapshot.map_or(0, |it| it.0)];
-        header.extend(ours.into_iter().flat_map(u32::to_be_bytes));
-        header.resize(NAME_AT, 0);
-        [&header[..], name].concat()
+        .concat()
     }
 }

@@ -63,6 +63,7 @@ impl Node {
     fn status_at(&self, time: Duration) -> Status {
         let problems = self.problems().into_iter().map(|(_, sentence)| sentence).collect();
         let mut status = Status { problems, ..Status::default() };
+        status.outage = self.instants.outage;
         (status.state, status.backup_flaw) = (self.state_at(time), self.backup_flaw(time));
         (status.freshness, status.freshness_reason) = self.freshness_at(time);
         SHOWN.iter().for_each(|show| show(self, &mut status));
