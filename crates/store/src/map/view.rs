@@ -127,18 +127,22 @@ impl Contents {
         blocks: Range<u32>,
     ) -> (Vec<(u32, Entry)>, BlockSet) {
         let may_differ = |it: &Segment| it.keys.iter().any(self.pages_to_compare(pair, it));
-        let view = self.load_segments_now(disk, blocks, may_differ);
-        let (mut entries, mut zeros) = (Vec::new(), crate::block_set::Ascending::default());
-        view.walk(|row| {
+        let mut changed = crate::block_set::Ascending::default();
+        self.load_segments_now(disk, blocks.clone(), may_differ).walk(|row| {
             let [new, old] = pair.map(|it| row.data(it, &self.now()));
             if new != old || new.is_some_and(|it| it.at == Location::Forgotten) {
-                match view.entry_in(row, pair[0]) {
-                    Some(entry) => entries.push((row.block, entry)),
-                    None => zeros.push(row.block),
-                }
+                changed.push(row.block);
             }
         });
-        (entries, zeros.finish())
+        let changed = changed.finish();
+        // That view lacks pages, so it shows where the two differ, but not what either has there.
+        let parts = self.directory.within(blocks).map(|it| it.1);
+        let parts = parts.filter(|it| !changed.within(it.clone()).is_empty());
+        let mut entries =
+            Vec::from_iter(parts.flat_map(|it| self.load_now(disk, it).slots(pair[0])));
+        entries.retain(|it| changed.contains(it.0));
+        let data = entries.iter().map(|it| it.0).collect();
+        (entries, changed.without(&data))
     }
 
     /// The view shows zeros for the segments that are not picked.
