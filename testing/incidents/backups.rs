@@ -62,6 +62,8 @@ fn assert_makes_no_backup(pair: &Pair, node: &Node, reason: &str) {
     assert_mentions(&shell(pair, node, "tv_export - | cat >piped.img").refused(), "--salvage");
     assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
     if node.is_running() {
+        assert_mentions(&shell(pair, node, "tv_export new.img").refused(), reason);
+        assert!(!pair.scratch().join("new.img").exists());
         assert_mentions(&open_now(node).map(drop).unwrap_err(), reason);
         let status = node.run("status", &[]).ok();
         assert_mentions(&Vec::from_iter(status.split_whitespace()).join(" "), reason);
@@ -85,7 +87,9 @@ fn in_a_cut_only_the_holders_backups_go_on_even_if_the_standby_takes_over() {
         record.try_write(&mut client, 0..20).unwrap();
         assert_backs_up(&pair, holder, &record);
         assert_makes_no_backup(&pair, standby, "may have newer writes");
-        for script in ["tv_export - --salvage | cat >old.img", "rm old.img; tv_export old.img"] {
+        for script in
+            ["tv_export - --salvage | cat >old.img", "rm old.img; tv_export old.img --salvage"]
+        {
             assert_mentions(&shell(&pair, standby, script).stderr, "warning");
             old.assert_in_image(&pair.scratch().join("old.img"));
         }
