@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! the store's note:   the fields
-//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests | sent | cargo
+//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests | sent | cargo | growth
 //! ```
 
 use serde::Serialize;
@@ -98,6 +98,11 @@ pub(crate) fn drivers_copy(
 }
 
 impl Memo {
+    /// At the end of a driver's copy, where earlier releases pass over it.
+    pub fn append_growth(copy: &mut Vec<u8>, growth: [u32; 2]) {
+        put(copy, &growth);
+    }
+
     /// `None` if it is damaged. `U` is the type of [`Self::unlogged`].
     pub fn from_note<U: DeserializeOwned>(mut bytes: &[u8]) -> Option<Memo> {
         Memo::read::<U>(&mut bytes, None).filter(Memo::is_sound)
@@ -118,6 +123,9 @@ impl Memo {
         if !rest.is_empty() {
             memo.sent = memo.sent.union(&take(rest)?);
             memo.cargo = take(rest)?;
+        }
+        if !rest.is_empty() {
+            memo.growth = Some(take(rest)?);
         }
         if !(memo.is_sound() && later.is_sound()) {
             return None;

@@ -104,6 +104,8 @@ pub struct Memo {
     pub(crate) found: Had,
     /// Only in the driver's copy.
     pub(crate) cargo: Cargo,
+    /// Only in the driver's copy. See [`Memo::growth`].
+    pub(crate) growth: Option<[u32; 2]>,
 }
 
 /// The last writes whose commits are durable, or are carried.
@@ -187,6 +189,11 @@ impl Unsent {
 }
 
 impl Memo {
+    /// If the volume has grown: how many blocks it had at first, and has now.
+    pub fn growth(&self) -> Option<[u32; 2]> {
+        self.growth
+    }
+
     /// Only in the driver's copy: the last commit of the store that is known to be durable.
     pub fn durable_commit(&self) -> Option<u64> {
         self.durable_commit

@@ -95,6 +95,7 @@ fn sample() -> Memo {
         other_hold: None,
         replaced: (tip(100), 106),
         level_number: 107,
+        growth: None,
         unlogged: postcard::to_stdvec(&unlogged).unwrap(),
         sent: tip(111),
         unsure: tip(117),

@@ -39,6 +39,14 @@ impl Versions {
         }
     }
 
+    /// A new or restored disk may be from before a growth, and no client may be told that size.
+    pub(super) fn regain_size(&mut self, [first_blocks, blocks]: [u32; 2]) {
+        if (first_blocks..blocks).contains(&self.volume_blocks) {
+            self.grow(blocks, None);
+            self.learn_sizes(&Sizes { first_blocks: Some(first_blocks), ..Sizes::default() });
+        }
+    }
+
     /// Does nothing if it has so many blocks already.
     pub(crate) fn grow(&mut self, blocks: u32, asker: Option<Asker>) {
         let old = self.volume_blocks;
@@ -49,6 +57,7 @@ impl Versions {
         self.learn_sizes(&Sizes { first_blocks: Some(old), copies: copies.collect() });
         self.store.grow(blocks);
         self.volume_blocks = blocks;
+        self.save_memo();
         let size_bytes = self.size_bytes();
         self.audit(Act::Grow { asker, old_size_bytes: offset_of(old), size_bytes });
         self.notices.push(Notice::Grown { size_bytes });

@@ -118,7 +118,10 @@ impl Versions {
     pub(super) fn drivers_copy(&mut self, Save { note, later, cargo, .. }: Save) -> Bytes {
         let unsent = self.unsent_in(&later.union(&cargo.had.all()));
         let commit = self.store.durable_commit();
-        let copy = self.memo().drivers_copy(&note, commit, later, &unsent, &cargo);
+        let mut copy = self.memo().drivers_copy(&note, commit, later, &unsent, &cargo);
+        if let Some(first_blocks) = self.sizes.first_blocks {
+            twinvol_memo::Memo::append_growth(&mut copy, [first_blocks, self.volume_blocks]);
+        }
         self.pin_for_save(unsent);
         copy.into()
     }
