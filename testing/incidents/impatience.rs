@@ -7,7 +7,7 @@ use twinvol_rig::{Builder, Pair, Side};
 
 use crate::support::*;
 
-/// It has the usual patience, and nothing else would make it leave within a minute.
+/// It has the short settings, and nothing else would make it leave within a minute.
 fn impatient_depot() -> Builder {
     depot().config("peer_patience = '250ms'\nlink_timeout = '60s'\ndisk_timeout = '60s'")
 }

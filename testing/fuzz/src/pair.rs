@@ -79,7 +79,7 @@ fn entropy(seed: u64) -> Entropy {
 
 fn config() -> Config {
     let peer_search = Duration::from_millis(100);
-    Config { peer_search, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::default() }
+    Config { peer_search, resync_batch_blocks: 2, store: Tuning::tiny(), ..Config::impatient() }
 }
 
 pub(crate) fn new_disk(side: usize, seed: u64) -> MemoryDisk {

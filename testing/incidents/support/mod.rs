@@ -57,7 +57,7 @@ pub(crate) fn depot() -> Builder {
     // Or else one incident's load would slow the resync of another.
     let builder = Pair::builder(BINARY).config("machine_budget = 'off'");
     // They also share a disk, on which one's load can stall a single node of another.
-    builder.config("peer_patience = '10s'")
+    builder.config("patience = '30ms'\npeer_patience = '10s'")
 }
 
 /// Runs a program that must succeed, and returns what it printed.

@@ -1,6 +1,8 @@
-//! A test whose nodes wait for each other has a *twin*, which runs it with the default patience.
+//! A test whose nodes wait for each other has a *twin*, which runs it with the short settings.
 
 use std::cell::Cell;
+
+pub(crate) const SHORT_SETTINGS: &str = "patience = '30ms'\npeer_patience = '250ms'";
 
 thread_local! {
     static IS_TWIN: Cell<bool> = const { Cell::new(false) };
@@ -21,7 +23,7 @@ macro_rules! twins {
     };
 }
 
-/// The nodes that `test` configures on this thread keep the default patience, whatever it sets.
+/// The nodes that `test` configures on this thread have the short settings, whatever it sets.
 pub fn run_as_twin(test: fn()) {
     IS_TWIN.set(true);
     test();
@@ -29,8 +31,4 @@ pub fn run_as_twin(test: fn()) {
 
 pub fn is_twin() -> bool {
     IS_TWIN.get()
-}
-
-pub(crate) fn may_set(key: &str) -> bool {
-    !is_twin() || !matches!(key, "patience" | "peer_patience")
 }

@@ -329,9 +329,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         || ([DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS].iter().any(|it| it.contains(&seed))
             && seed % 2 == 1);
     if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
-        // With a tenth of the usual patience, it leaves at every step of everything.
-        let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));
-        setup.config.patience = usual.patience / part;
+        // With a tenth of the short patience, it leaves at every step of everything.
+        let (short, part) = (Config::impatient(), pick(&mut rng, &[1, 1, 10]));
+        setup.config.patience = short.patience / part;
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
     }
     setup.trace |= trace;

@@ -97,16 +97,16 @@ impl Setup {
     }
 
     /// Its nodes wait for each other, so that a test can keep a write in flight for as long as it needs.
-    /// With [`TWIN`] in the environment, they have the patience that a daemon has.
+    /// With [`TWIN`] in the environment, they have the short settings.
     pub fn new(seed: u64, layout: Layout) -> Setup {
         let is_twin = std::env::var_os(TWIN).is_some();
         let config = Config {
-            patience: if is_twin { Config::default().patience } else { Duration::ZERO },
+            patience: if is_twin { Config::impatient().patience } else { Duration::ZERO },
             store: tuning_for(&layout),
             resync_batch_blocks: 2,
             scrub_bytes_per_second: 0,
             audited: true,
-            ..Config::default()
+            ..Config::impatient()
         };
         Setup {
             seed,

@@ -90,7 +90,7 @@ impl Depot {
     }
 
     pub(crate) fn start_with(mut disks: [MemoryDisk; 2], seed: u64, access: Access) -> Depot {
-        let config = Config { access, store: Tuning::tiny(), ..Config::default() };
+        let config = Config { access, store: Tuning::tiny(), ..Config::impatient() };
         let open = |side: Side| {
             let mut rng = fastrand::Rng::with_seed(2 * seed + side as u64);
             Node::open(&mut disks[side], config.clone(), None, Box::new(move || rng.u64(..)))
@@ -120,7 +120,7 @@ impl Depot {
     /// Neither node is impatient, so each holds a full lease, and is `connected` without being asked.
     pub(crate) fn with_long_leases(mut self) -> Depot {
         let config =
-            Config { patience: Duration::ZERO, store: Tuning::tiny(), ..Config::default() };
+            Config { patience: Duration::ZERO, store: Tuning::tiny(), ..Config::impatient() };
         self.nodes.iter_mut().for_each(|node| node.retune(self.now, &config));
         self
     }

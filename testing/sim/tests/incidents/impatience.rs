@@ -14,7 +14,7 @@ const SOUND: Duration = Duration::from_micros(30);
 
 /// `side` has been the only writer for longer than a lease.
 fn selling_with(mut setup: Setup, side: Side) -> Pair {
-    setup.config.patience = Config::default().patience;
+    setup.config.patience = Config::impatient().patience;
     let mut pair = Pair::level_with(setup);
     pair.write(side, 0);
     pair.run_for(millis(1000));
@@ -112,6 +112,26 @@ fn rides_out(
 
 fn cut(pair: &mut Pair, is_cut: bool) {
     Side::BOTH.into_iter().for_each(|side| pair.block_towards(side, is_cut));
+}
+
+#[test]
+fn with_the_defaults_a_blip_puts_no_sale_on_one_disk() {
+    for (seed, side) in [(1, A), (2, B)] {
+        let (mut setup, default) = (exclusive(seed), Config::default());
+        setup.config.patience = default.patience;
+        setup.config.peer_patience = default.peer_patience;
+        let mut pair = Pair::level_with(setup);
+        pair.write(side, 0);
+        let mut till = Till::open(&mut pair, side);
+        for blip_millis in [100, 400] {
+            cut(&mut pair, true);
+            till.sell(&mut pair, blip_millis);
+            cut(&mut pair, false);
+            till.sell(&mut pair, 2000);
+            assert_eq!(separations(&pair, side), 0, "{side}: {blip_millis} ms");
+        }
+        pair.settle();
+    }
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn open(disk: &mut MemoryDisk, mut rng: Rng) -> Node {
     if rng.u8(..3) > 0 {
         (store.paging.least_deposits, store.paging.deposits_per_page) = (rng.u64(1..16), 0);
     }
-    let config = Config { access: Access::Shared, store, audited: false, ..Config::default() };
+    let config = Config { access: Access::Shared, store, audited: false, ..Config::impatient() };
     Node::open(disk, config, None, Box::new(move || rng.u64(..))).unwrap()
 }
 
