@@ -129,11 +129,12 @@ pub const OPTIONAL_KEYS: &str = r#"
 
 # While only this node's clients write, it goes on alone once a write has waited this long for the
 # link. With "0s" it waits as two writers do: for the link timeout, and for seconds beside a slow peer.
-# patience = "30ms"
+# Whatever it writes alone is on one disk, so a short time puts sales at risk in every hiccup.
+# patience = "700ms"
 
 # The same while the link delivers, and it is the other node's process or disk that is late. After
 # twice as long, the only writer leaves a disk of its own that hangs, and writes to the other's.
-# peer_patience = "250ms"
+# peer_patience = "1s"
 
 # A disk that completes nothing for this long takes its node out of the pair.
 # disk_timeout = "5s"
