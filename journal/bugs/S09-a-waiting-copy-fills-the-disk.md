@@ -1,6 +1,6 @@
 # S9: A copy that waits for the auditor fills both disks
 
-Status: fixed
+Status: open in part
 Found by: an operator's trial, with disks half as large again as the volume.
 
 ## How it showed

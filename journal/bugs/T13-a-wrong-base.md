@@ -1,0 +1,20 @@
+# T13: `--since` takes a short, compressed or unrelated base
+
+Status: fixed
+Found by: an independent test of the operator's tools.
+
+## How it showed
+
+The export exited 0, and the chain restored wrongly or not at all.
+
+## Cause
+
+Whatever was not qcow2 passed for the raw base. The tests gave only right bases.
+
+## Fix
+
+Each file at hand must be whole, and the base of the named snapshot. A raw base without the mark that `export` leaves is compared with the snapshot, which costs a full read.
+
+## Test
+
+It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.

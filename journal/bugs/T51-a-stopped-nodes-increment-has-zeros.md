@@ -1,0 +1,20 @@
+# T51: A stopped node's increment has zeros for data
+
+Status: fixed
+Found by: an independent test of random chains of backups.
+
+## How it showed
+
+A chain restored to wrong bytes, in 6 runs of 6.
+
+## Cause
+
+`changes_now` took the blocks from a view that leaves pages out, and so shows zeros. That view only tells where two versions differ.
+
+## Fix
+
+It looks the changed blocks up in whole pages.
+
+## Test
+
+`a_stopped_stores_changes_have_the_data_of_pages_that_both_versions_share`.

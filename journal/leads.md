@@ -1,0 +1,18 @@
+# Leads
+
+None of these has been repeated with a control. All concern 0.2.0.
+
+Seen once, in an independent test of the clients:
+
+- A 32 MiB read of `NAME.ro` through the peer got no answer in 60 s. The reader's node had a new disk, its resync was paused, the link carried 12 MB/s, and the peer was selling. The answer may block `Lane::Writes`, so that the seller leaves and the read begins again.
+- Beside a snapshot, a `NO_HOLE` zeroing of 128 MiB got ENOSPC where plain writes succeed (O73).
+- With one node in its inventory, `fleet set` changed half a pair, and exited 0.
+- A release plan made with `--copy`, and run with only `--plan`, was skipped with exit 0.
+- A round trip of 600 ms split a sound pair.
+
+From reading the operator's tools:
+
+- `import` sees a source in use only by `O_EXCL`, at opening. It takes a short device with no known layout, and `--size` skips the check of the length.
+- A snapshot named like a node may mean one thing to `mount`, and another to `release`.
+- On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
+- An import reads the volume's size once, before its prompt.
