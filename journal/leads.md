@@ -16,3 +16,8 @@ From reading the operator's tools:
 - A snapshot named like a node may mean one thing to `mount`, and another to `release`.
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
 - An import reads the volume's size once, before its prompt.
+
+From reading the core:
+
+- `Needs::to_keep` and `repairs.rs` identify a block by its 32-bit checksum alone.
+- `hold/layout.rs` takes an unreadable block 0 for no file system, and knows neither md RAID nor bcachefs.

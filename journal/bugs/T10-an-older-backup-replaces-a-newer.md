@@ -17,4 +17,5 @@ The target is judged when it is replaced, an old daemon by its report, and a yes
 
 ## Test
 
+The scripts for the old daemon and the stale yes can no longer set their cases up, so those two fixes are not shown.
 It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.

@@ -17,4 +17,4 @@ It looks the changed blocks up in whole pages.
 
 ## Test
 
-`a_stopped_stores_changes_have_the_data_of_pages_that_both_versions_share`.
+None yet. Two stores that had failed now restore exactly.

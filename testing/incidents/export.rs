@@ -197,7 +197,7 @@ fn a_running_node_that_is_behind_warns_and_replaces_no_backup_when_its_peers_dis
 
     assert_salvaged(&pair, &pair.b, &old);
     let fresh = pair.b.run("export", &[text(&pair.scratch().join("fresh.img"))]);
-    assert_mentions(&fresh.stderr, "warning: this node is behind");
+    assert_mentions(&fresh.refused(), "this node is behind");
     assert_mentions(&pair.b.status()["findings"].to_string(), "serving_old_image");
 }
 
@@ -207,6 +207,10 @@ fn an_export_warns_unless_its_node_knows_that_it_is_current() {
     let image = pair.scratch().join("standby.img");
     let warns = || {
         let export = pair.b.run("export", &[text(&image)]);
+        let export = match export.stderr.contains("no image was written") {
+            true => pair.b.run("export", &[text(&image), "--salvage"]),
+            false => export,
+        };
         assert!(export.succeeded(), "{export:?}");
         fs::remove_file(&image).unwrap();
         export.stderr.contains("WARNING")
@@ -347,7 +351,8 @@ fn a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted() {
     pair.assert_level(&record);
     let image = pair.scratch().join("image");
     let export = || pair.a.run("export", &[text(&image), "--overwrite"]);
-    assert_mentions(&export().stderr, "lost its memo");
+    assert_mentions(&export().refused(), "lost its memo");
+    pair.a.run("export", &[text(&image), "--salvage"]).ok();
     record.assert_in_image(&image);
     assert_mentions(&export().refused(), "left as it is");
     pair.a.run("accept", &["--yes"]).ok();

@@ -40,7 +40,8 @@ fn a_volume_grows_under_load_and_its_copies_and_snapshots_keep_their_size() {
     }
     pair.b.stop();
     for node in pair.nodes() {
-        let subjects: [&[&str]; 3] = [&[], &["--copy", copy_id(&copy)], &["--snapshot", "before"]];
+        let subjects: [&[&str]; 3] =
+            [&["--salvage"], &["--copy", copy_id(&copy)], &["--snapshot", "before"]];
         assert_eq!(subjects.map(|it| exported_bytes(&pair, node, it) / MIB), [48, 16, 16]);
     }
 }
