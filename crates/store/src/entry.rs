@@ -74,11 +74,16 @@ pub(crate) struct Data {
     pub(crate) checksum: u32,
 }
 
+/// A block's number and checksum, which stay the same wherever its data moves.
+pub(crate) type Name = (u32, u32);
+
 /// Where a block's data is, and what it must look like. Data moves, so it is good until the next poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub(crate) source: Source,
     pub checksum: u32,
+    /// Reads try this place too: see [`unmoved`](crate::unmoved).
+    pub(crate) left_at: Option<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,4 +1,4 @@
-//! The owner's own state, which means nothing to the store.
+//! The owner's own state, which means nothing to the store. One kind is [the store's](crate::unmoved).
 
 use std::collections::BTreeMap;
 
@@ -17,6 +17,12 @@ impl Notes {
     pub(crate) fn of_kind(&self, kind: u8) -> impl Iterator<Item = &[u8]> {
         let keys = NoteKey(kind, 0)..=NoteKey(kind, u64::MAX);
         self.0.range(keys).map(|(_, bytes)| bytes.as_slice())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn of_the_owner(&self) -> Notes {
+        let all = self.0.range(..NoteKey(crate::unmoved::NOTES, 0));
+        Notes(all.map(|(key, bytes)| (*key, bytes.clone())).collect())
     }
 
     pub(crate) fn put(&mut self, key: NoteKey, bytes: &[u8]) {

@@ -65,7 +65,10 @@ impl Reads {
             block.offer(cache.take_guess(address));
             block.data.is_none().then_some((index, address))
         });
-        let (awaited, addresses): (Vec<_>, _) = on_disk.unzip();
+        let mut places = Vec::from_iter(on_disk);
+        let others = places.iter().filter_map(|it| Some((it.0, blocks[it.0].entry.left_at?)));
+        places.extend(Vec::from_iter(others));
+        let (awaited, addresses): (Vec<_>, _) = places.into_iter().unzip();
         if awaited.is_empty() {
             self.finished.push((id, blocks));
         } else {

@@ -8,18 +8,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::entry::{Address, Source};
+use super::entry::{Address, Name, Source};
 use super::io::{Io, Reader, Writer, write_durably};
 use super::map::Map;
 use super::reads::Reads;
 use super::rules::Rule;
-use crate::ReadId;
 use crate::disk::Outcome;
+use crate::{ReadId, checksum};
 
 struct Repair {
     block: u32,
     checksum: u32,
-    data: Bytes,
+    /// The owner's. Without that, it looks where [visits have left the data](crate::unmoved).
+    data: Option<Bytes>,
     /// See [`Reads::hold`]. It has one once it has begun.
     hold: Option<ReadId>,
     places: Vec<Address>,
@@ -27,20 +28,25 @@ struct Repair {
 }
 
 #[derive(Default)]
-pub(crate) struct Repairs(BTreeMap<ReadId, Repair>);
+pub(crate) struct Repairs {
+    pending: BTreeMap<ReadId, Repair>,
+    /// Each version that has this data now has it where the map says.
+    pub(crate) whole: Vec<Name>,
+}
 
 impl Repairs {
-    pub(crate) fn add(&mut self, id: ReadId, block: u32, checksum: u32, data: Bytes) {
+    pub(crate) fn add(&mut self, id: ReadId, (block, checksum): Name, data: Option<Bytes>) {
         let places = Vec::new();
-        self.0.insert(id, Repair { block, checksum, data, hold: None, places, writes_left: 0 });
+        self.pending
+            .insert(id, Repair { block, checksum, data, hold: None, places, writes_left: 0 });
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.0.is_empty()
+        self.pending.is_empty()
     }
 
     pub(crate) fn any_within(&self, blocks: &Range<u32>) -> bool {
-        self.0.values().any(|it| blocks.contains(&it.block))
+        self.pending.values().any(|it| blocks.contains(&it.block))
             && !Rule::RepairBetweenVisits.is_broken()
     }
 
@@ -51,20 +57,25 @@ impl Repairs {
         reads: &mut Reads,
         io: &mut Io,
     ) {
-        self.0.retain(|&id, repair| {
+        let mut needless = Vec::new();
+        for (&id, repair) in &mut self.pending {
             let must_wait = is_visited(repair.block) && !Rule::RepairBetweenVisits.is_broken();
             if repair.hold.is_some() || must_wait {
-                return true;
+                continue;
             }
-            let Some(places) = repair.look_up(map) else { return true };
+            let Some(places) = repair.look_up(map) else { continue };
             if places.is_empty() {
-                reads.finished.push((id, Vec::new()));
-                return false;
+                needless.push(id);
+                continue;
             }
-            io.gather(Reader::Repair(id), places.clone());
+            let mut addresses = places.clone();
+            if repair.data.is_none() {
+                addresses.extend(map.contents.left_at((repair.block, repair.checksum)));
+            }
+            io.gather(Reader::Repair(id), addresses);
             (repair.hold, repair.places) = (Some(reads.hold()), places);
-            true
-        });
+        }
+        needless.into_iter().for_each(|id| self.finish(id, true, reads));
     }
 
     pub(crate) fn checked(
@@ -74,29 +85,34 @@ impl Repairs {
         reads: &mut Reads,
         io: &mut Io,
     ) {
-        let Some(repair) = self.0.get_mut(&id) else { return };
-        for (&place, _) in
-            repair.places.iter().zip(found).filter(|it| it.1.as_ref() != Ok(&repair.data))
-        {
-            io.insist(Writer::Repair(id), write_durably(place, vec![repair.data.clone()]));
+        let Some(repair) = self.pending.get_mut(&id) else { return };
+        let is_right = |it: &&Bytes| checksum(repair.block, it) == repair.checksum;
+        let Some(data) = repair.data.iter().chain(found.iter().flatten()).find(is_right).cloned()
+        else {
+            return self.finish(id, false, reads);
+        };
+        for (&place, _) in repair.places.iter().zip(found).filter(|it| it.1.as_ref() != Ok(&data)) {
+            io.insist(Writer::Repair(id), write_durably(place, vec![data.clone()]));
             repair.writes_left += 1;
         }
         if repair.writes_left == 0 {
-            self.finish(id, reads);
+            self.finish(id, true, reads);
         }
     }
 
     pub(crate) fn written(&mut self, id: ReadId, reads: &mut Reads) {
-        let repair = self.0.get_mut(&id).expect("it had a write left");
+        let repair = self.pending.get_mut(&id).expect("it had a write left");
         repair.writes_left -= 1;
         if repair.writes_left == 0 {
-            self.finish(id, reads);
+            self.finish(id, true, reads);
         }
     }
 
-    fn finish(&mut self, id: ReadId, reads: &mut Reads) {
-        self.0.remove(&id).and_then(|it| it.hold).into_iter().for_each(|hold| reads.let_go(hold));
-        reads.finished.push((id, Vec::new()));
+    fn finish(&mut self, id: ReadId, is_whole: bool, reads: &mut Reads) {
+        let repair = self.pending.remove(&id).expect("it finishes once");
+        repair.hold.into_iter().for_each(|hold| reads.let_go(hold));
+        self.whole.extend(is_whole.then_some((repair.block, repair.checksum)));
+        reads.finished.extend(repair.data.map(|_| (id, Vec::new())));
     }
 }
 

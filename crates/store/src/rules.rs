@@ -22,6 +22,10 @@ pub(crate) enum Rule {
     /// See [`deposits`](crate::deposits).
     EnterAgainWhatIsOvertaken,
     ForfeitAfterRefusedSync,
+    /// A read that fails, or whose bytes fail their checksum, says nothing of what the disk holds. It is made
+    /// again, and nothing is freed, overwritten or accepted because of it. Data that stays bad is kept, and the
+    /// owner is told: see [`unmoved`](crate::unmoved).
+    FailedReadSaysNothing,
 }
 
 #[cfg(test)]

@@ -16,6 +16,8 @@ use crate::disk::{DiskError, File, LOG_WRITERS, Op, OpId, Outcome};
 use crate::{DepositId, ReadId, Ticket};
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// For so long, a read error is taken for one that may pass.
+pub(crate) const READ_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct VisitId(pub(crate) u64);

@@ -30,7 +30,8 @@ impl Block {
 
     /// Takes `data` if that is what it should be.
     pub(crate) fn offer(&mut self, data: Option<Bytes>) {
-        self.data = data.filter(|data| checksum(self.number, data) == self.entry.checksum);
+        let is_right = |data: &Bytes| checksum(self.number, data) == self.entry.checksum;
+        self.data = self.data.take().or_else(|| data.filter(is_right));
     }
 }
 
@@ -46,5 +47,10 @@ pub fn read_now(disk: &mut dyn Disk, entries: Vec<(u32, Entry)>) -> (Vec<Block>,
     let found = gather_now(disk, addresses);
     let unreadable = found.iter().filter(|it| it.is_err()).count();
     wanted.into_iter().zip(found).for_each(|(block, data)| block.offer(data.ok()));
+    for block in blocks.iter_mut().filter(|it| it.data.is_none()) {
+        block.offer(
+            gather_now(disk, Vec::from_iter(block.entry.left_at)).pop().and_then(Result::ok),
+        );
+    }
     (blocks, unreadable)
 }

@@ -15,12 +15,10 @@ use crate::contents::directory::{Directory, Segment};
 use crate::disk::{Disk, DiskError, Outcome};
 use crate::entry::{Address, narrow};
 use crate::io::gather::gather_now;
-use crate::io::{Io, Reader};
+use crate::io::{Io, READ_PATIENCE, Reader};
 
 /// A page stays for so many polls after it was asked for, so that a caller gets all of its pages together.
 const KEPT_POLLS: u64 = 16;
-/// For so long, pages that the disk fails to read are tried again.
-const PATIENCE: Duration = Duration::from_secs(60);
 /// A walk through the map reads ahead by this share of the cache.
 const READ_AHEAD_SHARE: usize = 64;
 const MOST_GUESSES: usize = 256;
@@ -265,7 +263,7 @@ impl Cache {
         let pages: Vec<_> = if load.is_check {
             let (checked, since) = (segment.check(&found), load.failing_since.unwrap_or(now));
             let is_lacking = load.pages.iter().any(|&index| checked.pages[index].is_err());
-            if is_lacking && found.iter().any(Result::is_err) && now < since + PATIENCE {
+            if is_lacking && found.iter().any(Result::is_err) && now < since + READ_PATIENCE {
                 io.gather_later(now, Reader::Cache(id), segment.addresses(contents.geometry()));
                 self.loads.insert(id, Load { failing_since: Some(since), ..load });
                 return Ok(());

@@ -53,7 +53,11 @@ impl View<'_> {
             }
             Location::Forgotten => Source::Nowhere,
         };
-        Some(Entry { source, checksum })
+        Some(Entry {
+            source,
+            checksum,
+            left_at: self.contents.left_at((row.block, checksum)).pop(),
+        })
     }
 
     pub fn place(&self, version: VersionId, block: u32) -> Place {

@@ -45,6 +45,9 @@ pub(crate) struct Space {
     zone_blocks: u32,
     /// The free slots of this stretch of `blocks` are kept apart, and taken last.
     window: (Range<u32>, BlockSet),
+    /// The units that have [unmoved](crate::unmoved) data, and those of them that would otherwise be usable.
+    unmoved: Units,
+    pub(crate) withheld: Units,
 }
 
 fn index_of(file: File) -> usize {
@@ -65,6 +68,7 @@ impl Space {
         let mut free = contents.free.clone();
         contents.recent.zones.in_use().for_each(|zone| _ = free[File::Log].remove(zone));
         let mut space = Space { zone_blocks: contents.geometry().zone_blocks, ..Space::default() };
+        space.withhold(contents.unmoved_units());
         space.add(&free);
         for file in File::ALL.into_iter().filter(|&it| !contents.released[it].is_empty()) {
             let task = Task::release(file, contents.released[file].clone(), 0, contents.geometry());
@@ -78,8 +82,20 @@ impl Space {
         self.pools[index_of(file)].holes.push_back((file, bytes));
     }
 
+    /// These, and no others, are not used again when they become free. None of them is usable now.
+    pub(crate) fn withhold(&mut self, units: Units) {
+        self.unmoved = units;
+        let withheld = std::mem::take(&mut self.withheld);
+        self.add(&withheld);
+    }
+
     pub(crate) fn add(&mut self, units: &Units) {
         self.usable.add(units);
+        for file in File::ALL.into_iter().filter(|&it| !self.unmoved[it].is_empty()) {
+            let others = self.unmoved[file].clone().without(&units[file]);
+            self.withheld[file].union_with(&self.unmoved[file].clone().without(&others));
+            self.usable[file].subtract(&self.withheld[file]);
+        }
         self.keep_window_apart();
         for file in SLOT_FILES {
             let mut known = 0;

@@ -60,7 +60,7 @@ pub(super) fn missing_data(
     Ok(Block::all(missing))
 }
 
-/// Those of all versions, each once, but for what is known to be lost.
+/// Those of all versions, each once, but for what is known to be lost or unmoved.
 fn entries(disk: &mut dyn Disk, contents: &Contents, blocks: Range<u32>) -> Vec<(u32, Entry)> {
     let view = contents.load_now(disk, blocks);
     let mut entries = Vec::new();
@@ -70,7 +70,12 @@ fn entries(disk: &mut dyn Disk, contents: &Contents, blocks: Range<u32>) -> Vec<
     }
     entries.sort_by_key(|&((block, entry), is_lost)| (block, entry.source, !is_lost));
     entries.dedup_by_key(|it| it.0);
-    entries.into_iter().filter(|it| !it.1).map(|it| it.0).collect()
+    entries
+        .into_iter()
+        .filter(|it| !it.1)
+        .map(|it| it.0)
+        .filter(|it| it.1.left_at.is_none())
+        .collect()
 }
 
 /// A gap holds zeros, or whatever the disk had there before.

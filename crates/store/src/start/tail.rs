@@ -181,7 +181,11 @@ impl Reader<'_> {
             if !is_right && matches!(change, Change::Put(..)) {
                 damaged.push((
                     written.block,
-                    Entry { source: Source::Disk(address), checksum: written.checksum },
+                    Entry {
+                        source: Source::Disk(address),
+                        checksum: written.checksum,
+                        left_at: None,
+                    },
                 ));
                 may_be_torn |= found.is_ok();
             }

@@ -70,7 +70,7 @@ impl Store {
                 self.sweep.segments_read(now, id, &found, (contents, &mut self.cache), io)?
             }
             Reader::Move(id, piece) => {
-                self.sweep.data_read(now, (id, piece), found, contents, io)?
+                self.sweep.data_read(now, (id, piece), found, (contents, &self.unmoved), io)?
             }
         }
         Ok(())
@@ -136,11 +136,13 @@ impl Store {
         let (closed, room) = (self.commits.closed, self.outlook());
         self.reclaim();
         self.commit(now)?;
+        self.unmoved.poll(now, &mut self.repairs, &mut self.reads);
         let Store { contents, commits, cache, parking, tuning, io, .. } = self;
         self.checkpoints.poll_dump(now, contents, commits, tuning, io);
         cache.scrub(now, tuning.paging.scrub_lap, contents, io);
         let map = Map { contents, cache, parking, written: commits.durable_end.block };
         self.repairs.poll(map, |block| self.sweep.has(block), &mut self.reads, io);
+        self.let_go_of_unmoved();
         self.poll_space(now);
         self.poll_parking(now);
         self.deposits.poll(now, &self.tuning.paging, &mut self.space, &mut self.io);
@@ -175,6 +177,17 @@ impl Store {
             self.space.retire(Units::of(File::Log, zones), logged, self.reads.next);
         }
         self.space.reclaim(&self.commits, self.reads.oldest());
+    }
+
+    fn let_go_of_unmoved(&mut self) {
+        for name in self.repairs.whole.drain(..) {
+            self.unmoved.found_whole(name, self.commits.logged, self.reads.next);
+        }
+        let notes = self.unmoved.let_go(self.commits.vouched.at, self.reads.oldest());
+        if !notes.is_empty() {
+            notes.into_iter().for_each(|note| self.change(&Change::Owners(note)));
+            self.space.withhold(self.contents.unmoved_units());
+        }
     }
 
     fn poll_parking(&mut self, now: Duration) {
@@ -219,7 +232,7 @@ impl Store {
 
     pub(super) fn end_visit(
         &mut self,
-        Ended { swept, old, bodies }: Ended,
+        Ended { swept, old, bodies, unread }: Ended,
     ) -> Result<(), DiskError> {
         // A page's hash may hold although its rows make no sense.
         if !self.contents.can_take(&swept.segments) {
@@ -229,6 +242,14 @@ impl Store {
         let freed = swept.freed.clone();
         self.change(&Change::Swept(Box::new(swept)));
         self.space.retire(freed, self.commits.logged, self.reads.next);
+        self.unmoved.untold.extend(unread.rotten.iter().map(|it| (it.block, it.checksum)));
+        for it in &unread.kept {
+            let note = self.unmoved.add((it.block, it.checksum), it.from, &self.contents);
+            self.change(&Change::Owners(note));
+        }
+        if !unread.kept.is_empty() {
+            self.space.withhold(self.contents.unmoved_units());
+        }
         Ok(())
     }
 

@@ -23,6 +23,7 @@ use super::reads::Reads;
 use super::repairs::Repairs;
 use super::space::Space;
 use super::sweep::Sweep;
+use super::unmoved::Unmoved;
 use crate::disk::DiskError;
 use crate::format::{self, Position};
 use crate::{
@@ -71,6 +72,7 @@ pub struct Store {
     parking: Parking,
     reads: Reads,
     repairs: Repairs,
+    unmoved: Unmoved,
     io: Io,
     demand: Demand,
     /// Once set, nothing more is written and nothing more becomes durable: after a failed sync, a
@@ -103,6 +105,7 @@ impl Store {
             commits: Commits::new(end, contents.versions.clone(), superblock.revision),
             space: Space::new(&contents),
             sweep: Sweep::new(&contents, seed),
+            unmoved: Unmoved::new(&contents),
             cache: Cache::new(scrub_from),
             tuning,
             contents,
@@ -264,8 +267,24 @@ impl Store {
     pub fn repair(&mut self, block: u32, sum: u32, data: Bytes) -> Option<ReadId> {
         let fits = data.len() == BLOCK_BYTES && checksum(block, &data) == sum;
         let id = (fits && self.failure.is_none()).then(|| self.reads.take_id())?;
-        self.repairs.add(id, block, sum, data);
+        self.repairs.add(id, (block, sum), Some(data));
         Some(id)
+    }
+
+    /// The entries of up to so many blocks that the sweep could not read, each once. The owner should read
+    /// them, and repair or report those that are damaged.
+    pub fn take_unread(&mut self, most: usize) -> Vec<(u32, Entry)> {
+        let mut entries = Vec::new();
+        for (block, sum) in Vec::from_iter(self.unmoved.untold.iter().copied().take(most)) {
+            let Some(view) = self.map().load(block..block + 1) else { continue };
+            for entry in view.entries_of(block).filter(|it| it.checksum == sum) {
+                if !entries.contains(&(block, entry)) {
+                    entries.push((block, entry));
+                }
+            }
+            self.unmoved.untold.remove(&(block, sum));
+        }
+        entries
     }
 
     pub fn finished_reads(&mut self) -> Vec<(ReadId, Vec<Block>)> {
@@ -343,5 +362,5 @@ impl Store {
     }
 }
 
-/// Keeps a lost block's place in the log.
-static LOST: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+/// Keeps a lost block's place in the log. It is not zeros, since a failing disk may return those.
+pub(crate) static LOST: [u8; BLOCK_BYTES] = [b'?'; BLOCK_BYTES];

@@ -68,7 +68,8 @@ impl Store {
 
     fn log_size(&self) -> LogSize {
         let ahead = self.contents.recent.zones.end() - self.commits.end.block;
-        let reserved = self.contents.reserved[File::Log].len() * self.zone_blocks();
+        let zones = self.contents.reserved[File::Log].len() - self.space.withheld[File::Log].len();
+        let reserved = zones * self.zone_blocks();
         let for_least = self.tuning.paging.min_log_blocks.saturating_sub(reserved);
         let obtainable =
             self.demand.obtainable_blocks.map_or(u64::MAX, |it| it.saturating_sub(reserved));

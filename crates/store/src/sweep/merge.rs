@@ -22,10 +22,11 @@ use crate::{BlockSet, VersionId};
 /// Taking slots from a large set is slow, so they are taken this many at a time.
 pub(super) const SLOTS_AT_HAND: u64 = 256;
 
-/// The checksum goes along unchanged, so data that is damaged stays so.
 #[derive(Clone, Copy)]
-pub(super) struct Move {
-    pub(super) from: Address,
+pub(crate) struct Move {
+    pub(crate) block: u32,
+    pub(crate) checksum: u32,
+    pub(crate) from: Address,
     pub(super) to: Address,
 }
 
@@ -165,13 +166,13 @@ impl Merger {
             };
             let slot = self.dead.pop().and_then(slot_of).or_else(|| self.allocate(space))?;
             // Only data that a later change hides can have lost its zone.
-            self.relocate(data, zones.address(position), slot);
+            self.relocate(block, data, zones.address(position), slot);
         }
         let away = self.views.iter().filter_map(|it| it.1).find(|&it| !is_at_home(Some(it)));
         let mut vacant = away.and_then(|_| self.dead.pop_if(|it| is_at_home(Some(*it))));
         if let Some((away, home)) = away.zip(vacant.take_if(|_| self.homecomings_left > 0)) {
             self.homecomings_left -= 1;
-            self.relocate(away, slot_of(away).map(Slot::address), slot_of(home)?);
+            self.relocate(block, away, slot_of(away).map(Slot::address), slot_of(home)?);
             self.dead.push(away);
         }
         self.run_errand(block, space);
@@ -228,7 +229,12 @@ impl Merger {
             // What this very visit brings to that slot is not there yet.
             match self.moves[self.moves_before_row..].iter_mut().find(|it| it.to == old.address()) {
                 Some(earlier) => earlier.to = new.address(),
-                None => self.moves.push(Move { from: old.address(), to: new.address() }),
+                None => self.moves.push(Move {
+                    block,
+                    checksum: data.checksum,
+                    from: old.address(),
+                    to: new.address(),
+                }),
             }
             self.freed.push(old);
             let at = if is_at_home(Some(data)) { Location::Home(new) } else { Location::Away(new) };
@@ -240,8 +246,13 @@ impl Merger {
         self.next_slot(space).is_some_and(|slot| !is_in_window(slot, space))
     }
 
-    fn relocate(&mut self, data: Data, from: Option<Address>, to: Slot) {
-        self.moves.extend(from.map(|from| Move { from, to: to.address() }));
+    fn relocate(&mut self, block: u32, data: Data, from: Option<Address>, to: Slot) {
+        self.moves.extend(from.map(|from| Move {
+            block,
+            checksum: data.checksum,
+            from,
+            to: to.address(),
+        }));
         let has_home = self.views.iter().any(|it| is_at_home(it.1));
         let at = if has_home { Location::Away(to) } else { Location::Home(to) };
         self.place(data, at);

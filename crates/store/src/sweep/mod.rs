@@ -40,6 +40,7 @@ use super::io::{Io, Reader, VisitId};
 use super::log::commit::Commits;
 use super::map::cache::Cache;
 use super::rules::Rule;
+use super::unmoved::{MOST_UNMOVED, Unmoved};
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BlockSet, ReadId};
 
@@ -427,7 +428,8 @@ impl Sweep {
 
     fn end(&mut self, visit: Visit) -> Ended {
         visit.errand_reached().into_iter().for_each(|it| self.ordering.reached(it));
-        let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
+        let Stage::Writing(mut writing) = visit.stage else { unreachable!("it has written") };
+        writing.1.unread = std::mem::take(&mut writing.0.unread);
         self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
         (self.blind_since, self.is_stuck) = (None, false);
         let (old, new) = (&writing.1.old, &writing.1.swept.segments);
@@ -476,10 +478,12 @@ impl Sweep {
         now: Duration,
         piece: (VisitId, usize),
         found: Vec<Outcome>,
-        contents: &Contents,
+        (contents, unmoved): (&Contents, &Unmoved),
         io: &mut Io,
     ) -> Result<(), DiskError> {
-        let moved = self.visit(piece.0).output_mut().gathered(now, piece, found, io);
+        let kept = unmoved.len() + self.outputs().map(|it| it.unread.kept.len()).sum::<usize>();
+        let output = self.visit(piece.0).output_mut();
+        let moved = output.gathered(now, piece, found, kept < MOST_UNMOVED, io);
         moved
             .map(|it| self.pace.moved(it, contents.recent.counts.puts))
             .or_else(|it| self.bear_with(now, it))

@@ -1,4 +1,6 @@
 //! A visit's writes: the data that it moves and the cells that it fills, and then their syncs.
+//!
+//! Only data that has its checksum is written: see [`Rule::FailedReadSaysNothing`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,15 +11,18 @@ use bytes::Bytes;
 use super::merge::Move;
 use crate::disk::{DiskError, File, Op, Outcome};
 use crate::entry::{Address, SUPERBLOCKS, Units};
-use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
+use crate::format::{self, SUPERBLOCK_SEED};
+use crate::io::{Io, READ_PATIENCE, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
-use crate::zeros;
+use crate::store::LOST;
+use crate::{checksum, zeros};
 
 /// They are read together, and then written together, since waking the driver costs more than an
 /// operation. A commit may have to wait behind them.
 const PIECE_BLOCKS: usize = 16;
-/// Data is given up as damaged when it has been unreadable so many times, from a disk that reads.
-const READ_ATTEMPTS: u8 = 3;
+/// Data is left unmoved after so many more attempts in a row, in each of which a superblock could be read.
+const READ_ATTEMPTS: u32 = 3;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(20);
 
 enum Content {
     Pages(Address, Vec<Bytes>),
@@ -26,13 +31,24 @@ enum Content {
 
 struct Piece {
     content: Content,
-    attempts: u8,
+    /// The moves whose data the attempts so far have not found.
+    unread: Vec<Move>,
+    attempts: u32,
     /// The [weight] of the operations that are reading for it.
     reads: usize,
 }
 
+/// The moves that were not made. The new pages name their slots, which lack the data.
+#[derive(Default)]
+pub(crate) struct Unread {
+    pub(crate) kept: Vec<Move>,
+    /// Too many are kept already, and the disk has steadily returned other bytes for these.
+    pub(crate) rotten: Vec<Move>,
+}
+
 #[derive(Default)]
 pub(super) struct Output {
+    pub(super) unread: Unread,
     moves: Vec<Move>,
     pieces: Vec<Piece>,
     files: Vec<File>,
@@ -58,7 +74,8 @@ impl Output {
             .into_iter()
             .filter(|&file| !deposited[file].is_empty() || places().any(|it| it.file == file));
         let (files, mut pieces) = (files.collect(), Vec::new());
-        let mut add = |content| pieces.push(Piece { content, attempts: 0, reads: 0 });
+        let mut add =
+            |content| pieces.push(Piece { content, unread: Vec::new(), attempts: 0, reads: 0 });
         for first in (0..moves.len()).step_by(PIECE_BLOCKS) {
             add(Content::Moves(first..moves.len().min(first + PIECE_BLOCKS)));
         }
@@ -75,6 +92,8 @@ impl Output {
     }
 
     fn begin_at(&mut self, time: Duration) {
+        self.pieces.iter_mut().for_each(|it| it.unread.clear());
+        self.unread = Unread::default();
         self.waiting = (0..self.pieces.len()).map(|index| (time, index)).collect();
         (self.refused_syncs, self.is_syncing) = (None, false);
     }
@@ -104,11 +123,13 @@ impl Output {
             let weight = match &piece.content {
                 Content::Pages(to, parts) => write(*to, parts.clone(), id, io),
                 Content::Moves(moves) => {
-                    let sources = self.moves[moves.clone()].iter().map(|it| it.from);
-                    let controls = SUPERBLOCKS.into_iter().filter(|_| piece.attempts > 0);
-                    let reads =
-                        io.gather(Reader::Move(id, index), sources.chain(controls).collect());
-                    piece.reads = weight(reads, moves.len());
+                    let again = piece.unread.iter().map(|it| it.from);
+                    let addresses: Vec<_> = match piece.unread.is_empty() {
+                        true => self.moves[moves.clone()].iter().map(|it| it.from).collect(),
+                        false => again.chain(SUPERBLOCKS).collect(),
+                    };
+                    let blocks = addresses.len();
+                    piece.reads = weight(io.gather(Reader::Move(id, index), addresses), blocks);
                     piece.reads
                 }
             };
@@ -133,38 +154,72 @@ impl Output {
         self.running == 0
     }
 
-    /// Returns how many blocks are now on their way. The error is that of a disk that reads nothing,
+    /// Returns how many blocks are now on their way. The error is that of a disk that is failing,
     /// and which will be tried again.
     pub(super) fn gathered(
         &mut self,
         now: Duration,
         (id, index): (VisitId, usize),
         mut found: Vec<Outcome>,
+        may_keep: bool,
         io: &mut Io,
     ) -> Result<usize, DiskError> {
         let piece = &mut self.pieces[index];
         self.running -= std::mem::take(&mut piece.reads);
-        if piece.attempts > 0
-            && let Some(Err(error)) =
-                found.drain(found.len() - SUPERBLOCKS.len()..).reduce(Result::or)
-        {
-            piece.attempts = 1;
-            self.waiting.push_back((now + RETRY_AFTER, index));
-            return Err(error);
+        let Content::Moves(all) = &piece.content else { unreachable!("pages are not read") };
+        let again = std::mem::take(&mut piece.unread);
+        let (moves, control) = match again.is_empty() {
+            true => (&self.moves[all.clone()], Ok(())),
+            false => (&again[..], any_superblock(found.split_off(again.len()))),
+        };
+        let mut read = Vec::with_capacity(moves.len());
+        for (it, data) in moves.iter().zip(&found) {
+            let data = data.clone().ok().filter(|data| is_right(it, data));
+            match data.or_else(|| zeros(Rule::FailedReadSaysNothing.is_broken().into()).next()) {
+                Some(data) => read.push((it.to, data)),
+                None => piece.unread.push(*it),
+            }
         }
-        if found.iter().any(Result::is_err) && piece.attempts + 1 < READ_ATTEMPTS {
-            piece.attempts += 1;
-            self.waiting.push_back((now + RETRY_AFTER, index));
-            return Ok(0);
+        for run in read.chunk_by(|a, b| a.0.precedes(b.0)) {
+            self.running += write(run[0].0, run.iter().map(|it| it.1.clone()).collect(), id, io);
         }
-        let or_zeros = |it: Outcome| it.ok().or_else(|| zeros(1).next());
-        let Content::Moves(moves) = &piece.content else { unreachable!("pages are not read") };
-        let mut parts = found.into_iter().filter_map(or_zeros);
-        for run in self.moves[moves.clone()].chunk_by(|a, b| a.to.precedes(b.to)) {
-            self.running += write(run[0].to, parts.by_ref().take(run.len()).collect(), id, io);
+        let is_in_vain = read.is_empty() && !again.is_empty();
+        piece.attempts = if is_in_vain && control.is_ok() { piece.attempts + 1 } else { 0 };
+        let mut error = control.err().filter(|_| is_in_vain);
+        if piece.attempts >= READ_ATTEMPTS {
+            let failed = found.into_iter().find_map(Result::err);
+            if may_keep {
+                self.unread.kept.append(&mut piece.unread);
+            } else if failed.is_none() && RETRY_AFTER * piece.attempts > READ_PATIENCE {
+                self.unread.rotten.append(&mut piece.unread);
+            } else {
+                piece.attempts = if failed.is_some() { READ_ATTEMPTS } else { piece.attempts };
+                error = failed.or_else(|| Some(wrong_bytes()));
+            }
         }
-        Ok(moves.len())
+        if !piece.unread.is_empty() {
+            let pause = if error.is_some() { RETRY_AFTER } else { BETWEEN_ATTEMPTS };
+            self.waiting.push_back((now + pause, index));
+        }
+        error.map_or(Ok(read.len()), Err)
     }
+}
+
+/// A block that came without its data has only a placeholder to move.
+fn is_right(it: &Move, data: &[u8]) -> bool {
+    checksum(it.block, data) == it.checksum || data == LOST
+}
+
+fn wrong_bytes() -> DiskError {
+    DiskError::Io("the disk returns wrong bytes".into())
+}
+
+fn any_superblock(found: Vec<Outcome>) -> Result<(), DiskError> {
+    let check = |it: Outcome| match format::unframe::<u32>(SUPERBLOCK_SEED, &it?) {
+        Some(_) => Ok(()),
+        None => Err(wrong_bytes()),
+    };
+    found.into_iter().map(check).reduce(Result::or).expect("there are two")
 }
 
 /// What a disk takes for so many operations with so many blocks in all, in operations of one block.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::merge::{Merger, SLOTS_AT_HAND};
-use super::output::Output;
+use super::output::{Output, Unread};
 use crate::ReadId;
 use crate::contents::Contents;
 use crate::contents::bucket::Moment;
@@ -44,6 +44,7 @@ pub(crate) struct Ended {
     pub(crate) old: Vec<Arc<Segment>>,
     /// Of the new pages.
     pub(crate) bodies: Vec<Vec<u8>>,
+    pub(crate) unread: Unread,
 }
 
 pub(super) struct Visit {
@@ -264,7 +265,8 @@ impl Visit {
         }
         let output = Output::new(std::mem::take(&mut self.merger.moves), cells, &self.deposited());
         let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
-        let ended = Ended { swept, old: self.old.drain(..).map(|it| it.0).collect(), bodies };
+        let old = self.old.drain(..).map(|it| it.0).collect();
+        let ended = Ended { swept, old, bodies, unread: Unread::default() };
         self.stage = Stage::Writing(Box::new((output, ended)));
     }
 

@@ -65,6 +65,8 @@ pub(super) struct Chaos {
     pub(super) unreadable: BTreeSet<Address>,
     /// Every read fails.
     pub(super) is_blind: bool,
+    /// So many reads in 100 fail, or else return zeros, if that is set.
+    pub(super) flaky: Option<(u8, bool, Rng)>,
     pub(super) capacity: Option<u64>,
     pub(super) cannot_punch: bool,
     /// After so many more operations that change something, all fail.
@@ -118,6 +120,12 @@ impl Chaos {
         match *op {
             Op::Read { file, offset, bytes } => {
                 let blocks = blocks_of(offset, bytes as u64);
+                if let Some((percent, lies, rng)) = &mut self.flaky
+                    && rng.u8(..100) < *percent
+                {
+                    let zeros = lies.then(|| vec![0; bytes].into());
+                    return zeros.ok_or(DiskError::Io("a read has failed".into()));
+                }
                 if self.is_blind
                     || blocks
                         .clone()

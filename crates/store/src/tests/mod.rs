@@ -12,6 +12,7 @@ mod older;
 mod owner;
 mod pace;
 mod parking;
+mod read_errors;
 mod rig;
 mod space;
 mod sparse;

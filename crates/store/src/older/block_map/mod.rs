@@ -47,7 +47,7 @@ impl Entry {
     /// The same in today's terms.
     pub(crate) fn converted(self) -> entry::Entry {
         let source = Source::Disk(Address { file: File::Blocks, block: self.slot.index() });
-        entry::Entry { source, checksum: self.checksum }
+        entry::Entry { source, checksum: self.checksum, left_at: None }
     }
 
     pub(crate) fn unless_blank(self) -> Option<Entry> {
