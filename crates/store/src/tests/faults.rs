@@ -8,12 +8,13 @@ use fastrand::Rng;
 
 use super::model::value_of;
 use super::owner::{COUNT, Owner};
-use super::rig::Rig;
+use super::rig::{Rig, data};
 use crate::contents::recent::ALL_BLOCKS;
 use crate::disk::{File, OpId};
 use crate::entry::{Address, Source};
 use crate::log::layout::HEAD_BLOCKS;
 use crate::rules::{BROKEN, Rule};
+use crate::unmoved::LONGEST_PAUSE;
 use crate::{Recovered, Ticket, Tuning};
 
 /// From this seed on, the owner makes deposits too.
@@ -241,6 +242,16 @@ impl World {
         rig.store.end_deposits();
         rig.pass(Duration::from_secs(2));
         rig.sweep_all();
+        model.check_all(rig.store.contents(), &mut rig.disk);
+        // Damaged data keeps its old place until it is repaired, or found to be needless.
+        for version in model.contents.versions() {
+            for (block, entry) in model.contents.entries(version, ALL_BLOCKS) {
+                if !rig.store.contents.left_at((block, entry.checksum)).is_empty() {
+                    rig.store.repair(block, entry.checksum, data(value_of(entry)));
+                }
+            }
+        }
+        rig.pass(LONGEST_PAUSE);
         rig.pass(2 * rig.tuning.paging.scrub_lap);
         let contents = rig.store.contents();
         assert!(rig.store.is_at_rest() && !rig.store.is_short_of_space());

@@ -87,7 +87,7 @@ fn describe(disk: &mut Chaos) -> String {
     let mut text = format!(
         "{} {:?} {:?}",
         contents.volume_blocks,
-        contents.notes,
+        contents.notes.of_the_owner(),
         Vec::from_iter(contents.sets.all())
     );
     for version in contents.versions() {

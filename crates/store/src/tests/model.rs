@@ -90,7 +90,7 @@ impl Model {
         assert!(model.versions().iter().all(|&it| found.is_excerpt(it) == model.is_excerpt(it)));
         let (sets, notes) = model.marks();
         assert_eq!(Vec::from_iter(found.sets.all()), Vec::from_iter(sets.all()));
-        assert_eq!(found.notes, *notes);
+        assert_eq!(found.notes.of_the_owner(), *notes);
     }
 
     pub(super) fn check_all(&self, found: &crate::Contents, disk: &mut Chaos) {
