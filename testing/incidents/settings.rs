@@ -120,7 +120,8 @@ fn a_port_that_cannot_be_opened_is_refused_and_nothing_else_changes() {
 #[test]
 fn the_way_to_the_disks_changes_under_load_and_a_crash_then_loses_nothing() {
     let pair = depot().start();
-    let budget = pair.scratch().join("budget");
+    let run = tempfile::TempDir::with_prefix_in("twinvol-run-", "/dev/shm").unwrap();
+    let budget = run.path().join("budget");
     let on = ["trailing_memo=true", "carry_per_day=0", "disk_engine=threads"];
     let off = ["carry_per_day=", "disk_engine=", "machine_budget=off", "trailing_memo="];
     let mut record = Record::default();
@@ -129,7 +130,7 @@ fn the_way_to_the_disks_changes_under_load_and_a_crash_then_loses_nothing() {
         pair.nodes().iter().for_each(|node| set(node, &[change]));
         load.assert_advancing();
     }
-    assert!(budget.exists() || pair.a.log().contains("outside the machine's resync budget"));
+    assert!(budget.exists());
     pair.nodes().iter().for_each(|node| node.kill());
     load.finish_interrupted(&mut record);
     pair.start();
