@@ -296,3 +296,63 @@ fn a_copy_is_not_settled_with_what_was_read_in_another_version() {
     let second = divergence_copies(&pair.a).pop().unwrap();
     pair.a.run("settle", &[copy_id(&second), "--evidence", "/dev/null"]).ok();
 }
+
+#[test]
+fn a_new_data_disk_logs_no_growth_or_copy_again() {
+    let pair = depot().cuttable().size_bytes(64 * MIB).start();
+    pair.a.run("grow", &["128MiB"]).ok();
+    diverge(&pair);
+    resolve_for_a(&pair);
+    pair.b.stop();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.b.start();
+    pair.wait_for("connected");
+    pair.a.run("grow", &["256MiB"]).ok();
+    pair.b.wait_until("it has grown", PATIENCE, |it| it["size_bytes"] == 256 * MIB);
+
+    let log = crate::audit::settled(&pair.b);
+    let events = log["entries"].as_array().unwrap().iter().map(|it| &it["event"]);
+    let events = Vec::from_iter(events.filter(|&it| it == "grow" || it == "copy"));
+    assert_eq!(events, ["grow", "copy", "grow"]);
+}
+
+/// What `diff --files` says of `a`, which has run the second script in a cut: then, and once diverged.
+fn changes_after(mkfs: &str, before: &str, in_the_cut: &str) -> [Vec<String>; 2] {
+    let pair = depot().cuttable().size_bytes(320 * MIB).start();
+    let of_a = || changes(&pair.a.run("diff", &["--files", "--json"]).json()["sides"][0]);
+    let a = Live::new(&pair.a, Some(mkfs));
+    a.run(&format!("{before}; sleep 0.02; echo base >of-b; sleep 1"));
+    pair.separate();
+    Live::new(&pair.b, None).run("echo b >>of-b");
+    a.run(in_the_cut);
+    let alone = of_a();
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+    [alone, of_a()].map(|all| all.into_iter().filter(|it| !it.contains("unnamed")).collect())
+}
+
+#[test]
+fn a_file_whose_contents_change_without_a_write_to_its_blocks_is_called_written() {
+    let before =
+        "for f in cloned mode punched source zeroed; do head -c 64k /dev/urandom >$f; done";
+    let script = "cp --reflink source cloned; chmod 600 mode; fallocate -p -l 8k punched; \
+                  fallocate -z -l 8k zeroed";
+    for said in changes_after("mkfs.xfs", before, script) {
+        assert_eq!(
+            said,
+            ["written /cloned", "touched /mode", "written /punched", "written /zeroed"]
+        );
+    }
+}
+
+#[test]
+fn files_are_named_beside_an_encrypted_directory_and_a_very_deep_one() {
+    // Not every kernel can encrypt.
+    let before = "mkdir cards; key=$(head -c 64 /dev/urandom | xfs_io -c add_enckey . || true); \
+        [ -z \"$key\" ] || xfs_io -c \"set_encpolicy ${key##* }\" cards; echo 1 >cards/one; \
+        touch -d yesterday cards/one; \
+        (d=$(printf %0200d 0); for _ in {1..25}; do mkdir $d; cd $d; done); echo base >sales";
+    for said in changes_after("mkfs.ext4 -b 4096 -I 256 -O encrypt", before, "echo a >>sales") {
+        assert_eq!(said, ["written /sales"]);
+    }
+}

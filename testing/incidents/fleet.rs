@@ -500,3 +500,23 @@ fn a_pair_with_a_loss_is_still_said_to_be_diverging() {
     Record::written(&pair.b, 0..10);
     assert_mentions(&problems(), "diverging");
 }
+
+#[test]
+fn a_promotion_in_a_cut_counts_as_that_sides_write() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    Record::written(&pair.a, 0..10);
+    pair.a.run("snapshot", &["mon"]).ok();
+    Record::written(&pair.a, 10..20);
+    for node in pair.nodes() {
+        node.stop();
+        node.configure("peer = '127.0.0.1:1'");
+    }
+    pair.start();
+    let condition = || fleet.json(&["status"]).1["pairs"][0]["condition"].clone();
+    pair.b.run("promote", &["mon", "--yes"]).ok();
+    assert_ne!(condition(), "diverging");
+    Record::written(&pair.a, 20..30);
+    assert_eq!(condition(), "diverging");
+    assert_eq!(fleet.json(&["resolve", "--all", "--winner", "b", "--yes"]).0, 1);
+}

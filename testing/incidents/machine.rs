@@ -75,3 +75,22 @@ fn a_node_that_root_runs_leaves_the_budget_to_the_user_whose_directory_holds_it(
     let budget = run.path().join("budget").metadata().unwrap();
     assert_eq!((budget.uid(), budget.mode() & 0o600), (NOBODY, 0o600));
 }
+
+#[test]
+fn a_file_that_is_no_budget_is_never_written_over() {
+    let (run, builder) = machine();
+    let pair = builder.dir(twinvol_rig::Side::A, run.path().join("a")).start();
+    let (notes, words) = (run.path().join("notes"), "x".repeat(112));
+    std::fs::write(&notes, &words).unwrap();
+    for other in [text(&notes), "key", "key.next", "data/budget"] {
+        let refusal = pair.a.run("set", &[&format!("machine_budget={other}")]).refused();
+        assert_mentions(&refusal, "something else");
+    }
+    pair.a.run("set", &["machine_budget=absent/budget"]).refused();
+    pair.a.stop();
+    pair.a.configure(&format!("machine_budget = '{}'", text(&notes)));
+    pair.a.start();
+    pair.assert_level(&Record::written(&pair.a, 0..100));
+    assert_eq!(std::fs::read_to_string(&notes).unwrap(), words);
+    crate::settings::set(&pair.a, &[&format!("machine_budget={}/budget", text(run.path()))]);
+}

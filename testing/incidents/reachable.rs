@@ -124,3 +124,34 @@ fn half_a_renewal_is_a_warning_and_leaves_the_old_certificate_in_use() {
 fn an_nbd_client_may_use_tls_1_2() {
     assert!(connects(&with_tls(400), "TLSv1_2"));
 }
+
+#[test]
+fn an_intermediate_certificate_that_has_ended_is_critical() {
+    let pair = with_tls(400);
+    let issue = |name: &str, by: &str, extension: &str, days: i32| {
+        format!(
+            "openssl req {NEW_KEY} -subj /CN={name} -addext {extension} -keyout {name}-key.pem | \
+             openssl x509 -req -CA {by}-cert.pem -CAkey {by}-key.pem -copy_extensions copy \
+             -days {days} -out {name}-cert.pem"
+        )
+    };
+    shell(pair.scratch(), &issue("middle", "ca", "basicConstraints=CA:TRUE", -1));
+    shell(pair.scratch(), &issue("server", "middle", "subjectAltName=DNS:localhost", 400));
+    shell(pair.scratch(), "cat middle-cert.pem >>server-cert.pem");
+    assert_critical(&pair.a, "CERTIFICATE_INVALID");
+    assert!(!connects(&pair, "TLSv1_3"));
+}
+
+#[test]
+fn a_node_whose_nbd_port_is_taken_mirrors_and_serves_once_that_is_free() {
+    let pair = depot().nbd_over_tcp().init();
+    let squatter = std::net::TcpListener::bind(pair.b.settings.nbd.to_string()).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    let record = Record::written(&pair.a, 0..10);
+    pair.b.run("set", &[&format!("nbd={}", pair.a.settings.nbd)]).refused();
+    assert_critical(&pair.b, "NO_NBD_SOCKET");
+    drop(squatter);
+    wait_for_findings(&pair.b, &[]);
+    pair.assert_level(&record);
+}

@@ -183,3 +183,35 @@ fn the_scrub_goes_on_where_it_was_after_a_restart() {
     assert_eq!((next_block(), scrubbed_bytes(&pair.a)), (before, Some(before * BLOCK)));
     assert_mentions(&pair.a.run("status", &[]).ok(), "read in this pass");
 }
+
+#[test]
+fn a_fleet_set_that_fails_leaves_the_file_as_it_was() {
+    let fleet = Fleet::new();
+    let (pair, taken) = (fleet.enlist("york", depot()), unused_address());
+    let _squatter = TcpListener::bind(&taken).unwrap();
+    pair.a.configure(&format!("http = '{taken}'"));
+    let before = file(&pair.a);
+    let (_, steps) = fleet.json(&["set", "--all", "hold_grace=7s", "--yes"]);
+    assert_eq!([&steps[0]["outcome"], &steps[1]["outcome"]], ["failed", "done"]);
+    assert_eq!(file(&pair.a), before);
+}
+
+#[test]
+fn set_beside_a_daemon_that_reloads_only_keys_waits_for_the_next_start() {
+    let pair = depot().start();
+    let said = as_first_release(&pair.a).run("set", &["access=exclusive"]).ok();
+    assert_mentions(&said, "at the next start");
+}
+
+#[test]
+fn a_change_among_hundreds_of_operators_is_logged_briefly_and_the_log_verifies() {
+    let pair = depot().init();
+    let key = |number: u32| format!("ed25519:{number:064x}");
+    let all = Vec::from_iter((0..400).map(|it| format!("{{name='op-{it}',key='{}'}}", key(it))));
+    pair.a.configure(&format!("operators = [{}]", all.join(",")));
+    pair.start();
+    tool(BINARY, &["operator", "revoke", text(&pair.a.settings.dir), "op-200"]);
+    let entry = assert_one(&settled(&pair.a), "setting", json!({"key": "operators"}));
+    assert_eq!(["old", "new"].map(|it| entry[it].to_string().contains(&key(200))), [true, false]);
+    assert!(entry.to_string().len() < 4096);
+}

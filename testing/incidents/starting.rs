@@ -1,8 +1,10 @@
 //! A node starts, and stays up, whatever has become of the things around it.
 
 use std::fs;
+use std::io::Read;
 use std::net::TcpListener;
 use std::os::unix::fs::symlink;
+use std::process::Stdio;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Pid, Signal, kill_process};
@@ -164,4 +166,21 @@ fn without_its_ballast_it_mirrors_and_makes_its_sockets_once_there_is_room() {
     wait_until("it has made both", || pair.a.log().matches(" listening on /").count() == 2);
     record.write(&pair.a, 5..15);
     pair.assert_level(&record);
+}
+
+#[test]
+fn an_export_of_a_stopped_node_gives_way_to_its_daemon() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..4000);
+    pair.a.run("snapshot", &["mon"]).ok();
+    pair.a.stop();
+    let mut export = pair.a.twinvol("export");
+    export.args(["--snapshot", "mon", "-"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut export = export.spawn().unwrap();
+    export.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    pair.a.start();
+    pair.assert_level(&record);
+    let ended = export.wait_with_output().unwrap();
+    assert_eq!(ended.status.code(), Some(1));
+    assert_mentions(&String::from_utf8_lossy(&ended.stderr), "the daemon is starting");
 }

@@ -213,7 +213,9 @@ impl EventLoop {
             memo: parts.memo,
             supervisor,
             lifeline: None,
-            machine: Machine::join(settings, config.scrub_bytes_per_second),
+            machine: Machine::join(&parts.directory, settings, config.scrub_bytes_per_second)
+                .inspect_err(crate::machine::warn_outside)
+                .unwrap_or(None),
             settings: settings.clone(),
             poll,
             waiter: Waiter::new(parts.origin, settings.busy_poll),

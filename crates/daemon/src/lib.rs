@@ -71,6 +71,7 @@ use twinvol_store::disk::{Disk, File};
 use self::event_loop::{EventLoop, Parts};
 use self::gauge::Gauge;
 pub use self::handle::{Handle, Pending};
+pub use self::machine::check_budget;
 use self::memo::MemoWriter;
 pub use self::observers::News;
 use self::opener::Opener;
@@ -110,7 +111,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         return recovery.wait()?.map(drop);
     }
 
-    // Listening comes before recovery, so that a bad address is reported at once and a client that
+    // Listening comes before recovery, so that a client that
     // connects meanwhile waits instead of being refused.
     let mut socket_files = SocketFiles::default();
     let (nbd_listener, nbd_listens) = listen_nbd(directory, &settings, &mut socket_files)?;
@@ -268,11 +269,11 @@ fn recover(
 }
 
 fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
-    let lock = directory.lock();
+    let lock = directory.lock_to_serve();
     if lock.is_ok() || !directory.break_lock_of_dead().unwrap_or(false) {
         return lock;
     }
-    let lock = directory.lock()?;
+    let lock = directory.lock_to_serve()?;
     log!("WARNING: the last daemon has ended, but a disk that hangs still holds on to it");
     let nbd = if let NbdAddress::Unix(path) = &settings.nbd { Some(path.clone()) } else { None };
     let sockets = nbd.into_iter().chain([directory.control_socket()]);
@@ -312,7 +313,10 @@ fn listen_nbd(
 ) -> Result<(Socket, bool)> {
     match &settings.nbd {
         NbdAddress::Unix(path) => socket_files.listen(directory, path),
-        NbdAddress::Tcp(address) => Ok((listening::nbd_over_tcp(address, settings)?, true)),
+        NbdAddress::Tcp(address) => match ports::listen(address, ports::NBD) {
+            Ok(socket) => Ok((listening::unless_exposed(socket, settings)?, true)),
+            Err(_tried_again_later) => Ok((listening::unbound()?, false)),
+        },
     }
 }
 

@@ -51,17 +51,35 @@ fn open(
 }
 
 fn keep_nbd_socket(settings: &Settings, listens: bool, handle: &Handle) -> io::Result<()> {
-    let (NbdAddress::Unix(path), node) = (&settings.nbd, handle.clone()) else { return Ok(()) };
-    let serve = move |socket| listen_for_clients(socket, &node);
-    handle.ports.keep_socket(path.clone(), ports::NBD, listens, serve)
+    let (node, own) = (handle.clone(), settings.clone());
+    match &settings.nbd {
+        NbdAddress::Unix(path) => {
+            let serve = move |socket| listen_for_clients(socket, &node);
+            handle.ports.keep_socket(path.clone(), ports::NBD, listens, serve)
+        }
+        NbdAddress::Tcp(_) if listens => Ok(()),
+        NbdAddress::Tcp(address) => handle.ports.open(address, ports::NBD, move |socket| {
+            let socket = unless_exposed(socket, &own).map_err(io::Error::other)?;
+            let _the_loop_may_not_run_yet = node.call(|it| Call::ListenForClients(socket, it));
+            Ok(())
+        }),
+    }
+}
+
+/// Stands in while the clients have no socket.
+pub(crate) fn unbound() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::STREAM, None)
 }
 
 fn listen_for_clients(socket: Socket, handle: &Handle) -> Result<()> {
     Ok(handle.call(|answer| Call::ListenForClients(socket, answer)).wait()??)
 }
 
-pub(crate) fn nbd_over_tcp(address: &HostPort, settings: &Settings) -> Result<Socket> {
-    let socket = ports::listen(address, ports::NBD)?;
+fn nbd_over_tcp(address: &HostPort, settings: &Settings) -> Result<Socket> {
+    unless_exposed(ports::listen(address, ports::NBD)?, settings)
+}
+
+pub(crate) fn unless_exposed(socket: Socket, settings: &Settings) -> Result<Socket> {
     settings.check_nbd_exposure(socket.local_addr()?.as_socket().expect("it is a TCP socket"))?;
     Ok(socket)
 }
@@ -93,7 +111,6 @@ fn move_clients(old: &Settings, new: &Settings, handle: &Handle) -> Result<()> {
     let files = new.nbd_tls.clone();
     let load = move || files.as_ref().map(tls::load).transpose();
     let certificates = handle.apart.spawn("certificates", load).wait()??;
-    let unbound = || Socket::new(Domain::UNIX, Type::STREAM, None);
     let socket = match (&old.nbd, &new.nbd) {
         (_, NbdAddress::Unix(_)) if old.nbd == new.nbd => {
             use_certificates(certificates, handle);
@@ -106,9 +123,14 @@ fn move_clients(old: &Settings, new: &Settings, handle: &Handle) -> Result<()> {
         }
         (NbdAddress::Unix(_), NbdAddress::Tcp(address)) => nbd_over_tcp(address, new)?,
         (NbdAddress::Tcp(former), NbdAddress::Tcp(address)) => {
+            handle.ports.close(ports::NBD);
             listen_for_clients(unbound()?, handle)?;
             nbd_over_tcp(address, new).or_else(|error| {
-                listen_for_clients(nbd_over_tcp(former, old)?, handle).and(Err(error))
+                match nbd_over_tcp(former, old) {
+                    Ok(socket) => listen_for_clients(socket, handle)?,
+                    Err(_) => keep_nbd_socket(old, false, handle)?,
+                }
+                Err(error)
             })?
         }
     };

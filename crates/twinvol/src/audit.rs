@@ -47,7 +47,7 @@ fn witness(directory: &Directory) -> Result<Witness> {
         return Ok(witness);
     }
     ensure!(directory.has_store()?, "{} has no data directory", directory.path().display());
-    let lock = directory.lock()?;
+    let lock = directory.lock_to_read(crate::give_way)?;
     Ok(Offline::open(&mut directory.open_store(&lock, false)?)?.witness())
 }
 

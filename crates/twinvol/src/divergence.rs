@@ -109,7 +109,7 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
         }
         None => {
             let settings = directory.settings()?;
-            let lock = directory.lock()?;
+            let lock = directory.lock_to_read(crate::give_way)?;
             let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
             (
                 CopyReport::list(

@@ -148,6 +148,13 @@ impl args::Node {
     }
 }
 
+fn give_way() -> ! {
+    let message = "twinvol: the daemon is starting and needs the store, so this command has not \
+                   finished; run it again\n";
+    let _nobody_may_be_reading = rustix::io::write(std::io::stderr(), message.as_bytes());
+    std::process::exit(1)
+}
+
 /// Says what will happen, and goes on only with the operator's consent.
 fn confirm(consequences: &str, yes: bool) -> Result<()> {
     eprintln!("{consequences}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use twinvol_admin::control::Query;
 use twinvol_admin::control::client::Connection;
 use twinvol_daemon::clients;
@@ -15,27 +15,34 @@ use twinvol_service::Record;
 pub(super) fn set(directory: &Directory, assignments: &[Assignment]) -> Result<()> {
     check(directory, &directory.settings_with(assignments)?)?;
     let former = directory.assign(assignments)?;
-    let reload =
-        || Connection::open(directory)?.map(|mut it| it.ask(&Query::ReloadKeys)).transpose();
-    let outcome = match reload() {
-        Ok(Some(_)) => "is in effect",
-        Ok(None) => "is saved, and takes effect at the next start",
-        Err(error) => {
-            let stays = || format!("{error:#}; and twinvol.toml still has the change");
-            directory.take_back(former).with_context(stays)?;
-            let _in_case_only_its_answer_was_lost = reload();
-            return Err(error.context("nothing is changed"));
-        }
-    };
+    let outcome = take_up(directory).map_err(|refusal| {
+        let error = directory.take_back(former, refusal);
+        let _in_case_only_its_answer_was_lost = take_up(directory);
+        error
+    })?;
     for assignment in assignments {
         say!("{assignment} {outcome}.");
     }
     Ok(())
 }
 
+/// Returns what to say of a change.
+fn take_up(directory: &Directory) -> Result<&'static str> {
+    const LATER: &str = "is saved, and takes effect at the next start";
+    let Some(daemon) = Connection::open(directory)? else { return Ok(LATER) };
+    // That one reloads only the keys.
+    if daemon.report()?.is_of_first_release() {
+        return Ok(LATER);
+    }
+    Connection::require(directory)?.ask(&Query::ReloadKeys).map(|_| "is in effect")
+}
+
 fn check(directory: &Directory, new: &Settings) -> Result<()> {
     // This may be the change that corrects the file.
     let Ok(old) = directory.settings() else { return Ok(()) };
+    if new.machine_budget != old.machine_budget {
+        twinvol_daemon::check_budget(directory, new)?;
+    }
     if new.nbd_tls != old.nbd_tls {
         new.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
     }

@@ -49,7 +49,7 @@ pub(super) fn list(directory: &Directory, json: bool) -> Result<()> {
         Some(daemon) => daemon.report()?.snapshots,
         None => {
             let settings = directory.settings()?;
-            let lock = directory.lock()?;
+            let lock = directory.lock_to_read(crate::give_way)?;
             let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
             SnapshotReport::list(store.snapshots(), Some(&settings))
         }

@@ -10,8 +10,10 @@ use twinvol_mirror::{Anchor, Deed, Logged};
 
 use super::entry::{self, Entry, Event};
 
-/// The writer never has more than this unsynced. No line is as long.
+/// The writer never has more than this unsynced.
 pub(super) const MAX_UNSYNCED_BYTES: u64 = 64 << 10;
+/// Lines are shorter than that, but 0.2.0 wrote a setting whole, however long it was.
+const MAX_LINE_BYTES: u64 = 16 << 20;
 
 pub(super) enum Line {
     Sound(Entry),
@@ -36,7 +38,7 @@ impl<R: BufRead> Chain<R> {
 
     pub(super) fn next_line(&mut self) -> io::Result<Option<Line>> {
         let (mut line, left) = (Vec::new(), self.length - self.at.bytes);
-        (&mut self.input).take(left.min(MAX_UNSYNCED_BYTES)).read_until(b'\n', &mut line)?;
+        (&mut self.input).take(left.min(MAX_LINE_BYTES)).read_until(b'\n', &mut line)?;
         let may_be_torn = self.at.bytes >= self.synced_bytes && left <= MAX_UNSYNCED_BYTES;
         if line.is_empty() || (may_be_torn && (!line.ends_with(b"\n") || line.contains(&0))) {
             return Ok(None);

@@ -224,3 +224,13 @@ fn a_log_that_was_removed_under_the_daemon_takes_a_decision_that_the_old_one_had
     log.write(&[release("1", true, 3000)], true).unwrap();
     assert_eq!(releases(log), 1);
 }
+
+#[test]
+fn a_setting_that_was_logged_whole_verifies_however_long_it_is() {
+    let mut scene = scene();
+    let new = Some("x".repeat(100_000));
+    let act = Act::Setting { asker: None, key: "operators".into(), old: None, new };
+    scene.witness.deeds.push(Deed { unix_millis: 1000, act });
+    let audit = scene.restart();
+    assert_eq!((audit.faults, audit.entries.len()), (Vec::new(), 6));
+}

@@ -127,8 +127,10 @@ impl From<Condition> for &str {
 
 /// They are cut off from each other, and both have written.
 pub(super) fn are_diverging(nodes: &[&Report]) -> bool {
-    let has_written_alone =
-        |node: &&Report| node.status.state == State::Separated && node.status.changed_blocks > 0;
+    let has_written_alone = |node: &&Report| {
+        node.status.state == State::Separated
+            && (node.status.changed_blocks > 0 || node.status.promoted)
+    };
     nodes.len() == 2 && nodes.iter().all(has_written_alone)
 }
 

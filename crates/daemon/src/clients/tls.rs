@@ -34,7 +34,7 @@ pub struct Certificates {
 struct InUse {
     config: Arc<ServerConfig>,
     pem: Pem,
-    /// The server's own certificate's.
+    /// When all of the server's chain is valid.
     term: Option<Term>,
     /// The first end in its chain, and the last among the clients' authorities.
     ends: [Option<u64>; 2],
@@ -102,7 +102,7 @@ impl Certificates {
         if let Some(Term { begins, ends }) = term.filter(|it| !(it.begins..=it.ends).contains(&now))
         {
             return Some(health::CERTIFICATE_INVALID.finding(format!(
-                "no client can connect, since {own} is valid only from {} to {}; check the clock, or {next_step}",
+                "no client can connect, since a certificate in {own} is valid only from {} to {}; check the clock, or {next_step}",
                 units::date(begins),
                 units::date(ends)
             )));
@@ -141,8 +141,8 @@ impl InUse {
         let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())
             .with_context(|| unusable(&files.key))?;
         let end = |it| Some(Term::of(it)?.ends);
-        let ends = [chain.iter().filter_map(end).min(), authorities.iter().filter_map(end).max()];
-        let term = Term::of(&chain[0]);
+        let term = chain.iter().filter_map(Term::of).reduce(Term::overlap);
+        let ends = [term.map(|it| it.ends), authorities.iter().filter_map(end).max()];
 
         let mut provider = twinvol_admin::tls::provider();
         let older = DEFAULT_CIPHER_SUITES.iter().filter(|suite| suite.version() == &TLS12);
@@ -165,6 +165,10 @@ impl InUse {
 }
 
 impl Term {
+    fn overlap(self, other: Term) -> Term {
+        Term { begins: self.begins.max(other.begins), ends: self.ends.min(other.ends) }
+    }
+
     /// `None` for a certificate that bends the rules of X.509, which clients may take all the same.
     fn of(certificate: &CertificateDer<'_>) -> Option<Term> {
         let parsed = x509_cert::Certificate::from_der(certificate);

@@ -57,7 +57,7 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
         let asker = Asker::new(&operator.name, &format!("key {key} from {from}"), None);
         match query {
             Query::Set(all) => {
-                super::settings::edit(handle, roster, &asker, move |it| it.assign(&all).map(drop))
+                super::settings::edit(handle, roster, &asker, move |it| it.assign(&all).map(Some))
                     .map(|()| Response::Done)
             }
             query => super::server::answer(query, &asker, handle),

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
-use twinvol_host::directory::changes::{Values, changed_keys};
+use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
@@ -50,7 +50,7 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
     *in_effect = (settings, key.public());
     let changed = changed_keys(&old, &known);
     for key in &changed {
-        let (old, new) = (old.get(key).cloned(), known.get(key).cloned());
+        let [old, new] = abridge([&old, &known].map(|it| it.get(key).map(String::as_str)));
         let act = Act::Setting { asker: asker.cloned(), key: key.clone(), old, new };
         handle.tell(Call::AuditSetting(act.into()));
     }
@@ -68,32 +68,41 @@ fn take_up(old: &Settings, new: &Settings, handle: &Handle, roster: &Roster) -> 
     ensure!(old.identity() == new.identity(), "volume, node and size cannot be changed");
     let routes =
         (old.peer != new.peer).then(|| Routes::to(&new.peer, &handle.waker)).transpose()?;
+    let scrub_rate = new.node_config(Duration::ZERO).scrub_bytes_per_second;
+    let join = || Machine::join(&handle.directory, new, scrub_rate);
+    let machine = (old.machine_budget != new.machine_budget).then(join).transpose()?;
     listening::follow(old, new, handle, roster)?;
     routes.into_iter().for_each(|routes| handle.tell(Call::SetRoutes(routes)));
-    if old.machine_budget != new.machine_budget {
-        let scrub_rate = new.node_config(Duration::ZERO).scrub_bytes_per_second;
-        handle.tell(Call::SetMachine(Machine::join(new, scrub_rate).map(Box::new)));
-    }
+    machine.into_iter().for_each(|it| handle.tell(Call::SetMachine(it.map(Box::new))));
     new.disk_engine.unwrap_or_default().choose();
     handle.opener.reserve.set(new.reserve.unwrap_or_default());
     handle.tell(Call::Retune(new.clone().into()));
     Ok(())
 }
 
-/// As a command on this machine would.
+/// As a command on this machine would. If `change` returns the former file, that comes back unless the
+/// new one is taken up.
 pub(super) fn edit(
     handle: &Handle,
     roster: &Roster,
     asker: &Asker,
-    change: impl FnOnce(&Directory) -> Result<()> + Send + 'static,
+    change: impl FnOnce(&Directory) -> Result<Option<Former>> + Send + 'static,
 ) -> Result<()> {
     let directory = handle.directory.clone();
-    let edit = move || {
+    let ((changed, is_changed), (reloaded, outcome)) = (mpsc::channel(), mpsc::channel());
+    let edit = handle.apart.spawn("keys", move || {
         let _one_at_a_time = directory.lock_settings()?;
-        change(&directory)
-    };
-    handle.apart.spawn("keys", edit).wait()??;
-    reload(handle, roster, Some(asker))
+        let former = change(&directory)?;
+        changed.send(())?;
+        match (outcome.recv()?, former) {
+            (Err(refusal), Some(former)) => Err(directory.take_back(former, refusal)),
+            (outcome, _) => outcome,
+        }
+    });
+    if is_changed.recv().is_ok() {
+        reloaded.send(reload(handle, roster, Some(asker)))?;
+    }
+    edit.wait()?
 }
 
 /// For an invitation that was made before the start. The event loop does not run yet.
@@ -112,7 +121,9 @@ fn open_door(invitation: Invitation, handle: Handle, roster: Roster) -> io::Resu
     std::thread::Builder::new().name("door".into()).spawn(move || {
         for (invitation, key) in arrivals {
             let asker = Asker::new("join", "the token of `twinvol invite`", None);
-            match edit(&handle, &roster, &asker, move |it| it.redeem(invitation, key)) {
+            match edit(&handle, &roster, &asker, move |it| {
+                it.redeem(invitation, key).map(|()| None)
+            }) {
                 Ok(()) => log!("a node has joined with the token, and its key is {key}"),
                 Err(error) => log!("WARNING: a node cannot join: {error:#}"),
             }

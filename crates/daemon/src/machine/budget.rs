@@ -63,6 +63,13 @@ fn is_recent(then: Micros, now: Micros) -> bool {
 }
 
 impl Budget {
+    /// The file has no header, since older releases share it. Its flags and its rate give it away.
+    pub(super) fn is_in(file: &[u8]) -> bool {
+        bytemuck::try_pod_read_unaligned(file).is_ok_and(|it: Budget| {
+            it.is_at_floor <= 1 && it.had_a_queue <= 1 && (1..=MAX_RATE).contains(&it.rate)
+        })
+    }
+
     /// Brings it up to `now`. `cap` is the operator's.
     pub(super) fn advance(&mut self, now: Micros, cap: Option<u64>) {
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);

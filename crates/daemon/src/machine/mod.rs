@@ -8,10 +8,11 @@ use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
+use twinvol_host::directory::Directory;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::system::service::RUNTIME_DIRECTORY;
 use twinvol_mirror::Share;
@@ -65,21 +66,24 @@ impl Machine {
         self.scrub_resumes = 0;
     }
 
-    /// A node that cannot share still runs, paced by what it sees for itself.
-    pub(super) fn join(settings: &Settings, scrub_rate: u64) -> Option<Machine> {
-        let file = match settings.machine_budget.as_deref() {
-            Some(path) if path == Path::new("off") => return None,
-            Some(path) if path != Path::new("auto") => open(path),
-            _ => open(&Path::new(RUNTIME_DIRECTORY).join("budget")).or_else(|_| open_own()),
+    /// Fails only for a file that the settings name. A node that cannot share is paced by what it sees
+    /// for itself.
+    pub(super) fn join(
+        directory: &Directory,
+        settings: &Settings,
+        scrub_rate: u64,
+    ) -> Result<Option<Machine>> {
+        check_budget(directory, settings)?;
+        let file = match settings.named_budget() {
+            Some(path) => Some(open(path).with_context(|| unusable(path))?),
+            None if settings.machine_budget.as_deref() == Some(Path::new("off")) => None,
+            None => open(&Path::new(RUNTIME_DIRECTORY).join("budget"))
+                .or_else(|_| open_own())
+                .inspect_err(warn_outside)
+                .ok(),
         };
-        let file = file.inspect_err(|error| {
-            log!(
-                "WARNING: this node is outside the machine's resync budget ({error}); set \
-                 machine_budget to a file on a tmpfs that all nodes can write"
-            );
-        });
-        Some(Machine {
-            file: file.ok()?,
+        Ok(file.map(|file| Machine {
+            file,
             cap: cap(settings),
             scrub_rate: scrub_rate.saturating_mul(SCRUBS),
             next_report: 0,
@@ -88,7 +92,7 @@ impl Machine {
             scrub_resumes: 0,
             usual: 0,
             reports: 0,
-        })
+        }))
     }
 
     /// Pays for what the node has done, and tells it what must wait. Returns how soon the next turn
@@ -172,12 +176,47 @@ fn now() -> Micros {
     now.as_secs() * SECOND + u64::from(now.subsec_micros())
 }
 
-/// Who may use it is for its directory to say.
-fn open(path: &Path) -> Result<File> {
+pub(super) fn warn_outside(error: &anyhow::Error) {
+    log!(
+        "WARNING: this node is outside the machine's resync budget ({error:#}); set machine_budget \
+         to a file on a tmpfs that all nodes can write"
+    );
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use {} as machine_budget", path.display())
+}
+
+/// The file that the settings name will be written over, so it must not be anything else.
+pub fn check_budget(directory: &Directory, settings: &Settings) -> Result<()> {
+    let Some(path) = settings.named_budget() else { return Ok(()) };
+    let is_other = path.symlink_metadata().is_ok_and(|found| match found.len() {
+        _ if !found.is_file() => true,
+        0 => false,
+        bytes => {
+            bytes != size_of::<Budget>() as u64
+                || !std::fs::read(path).is_ok_and(|it| Budget::is_in(&it))
+        }
+    });
+    ensure!(
+        !is_other && !directory.owns(path),
+        "{}, since that file is something else; name a new one",
+        unusable(path)
+    );
+    check_in_memory(path).with_context(|| unusable(path))
+}
+
+fn check_in_memory(path: &Path) -> Result<()> {
     const TMPFS: rustix::fs::FsWord = 0x0102_1994;
     let kind = rustix::fs::statfs(path.parent().unwrap_or(path))?.f_type;
     // A write to anything else could make the event loop wait for a disk.
     ensure!(kind == TMPFS, "{} is not on a tmpfs", path.display());
+    Ok(())
+}
+
+/// Who may use it is for its directory to say.
+fn open(path: &Path) -> Result<File> {
+    check_in_memory(path)?;
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(path, flags, Mode::from_raw_mode(0o660))?);
     let (found, holder) = (file.metadata()?, path.with_file_name(".").metadata()?);

@@ -133,6 +133,28 @@ pub fn changed_keys(old: &Values, new: &Values) -> BTreeSet<String> {
     old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key)).cloned().collect()
 }
 
+/// An old and a new value, short enough for an entry of the audit log. Of a long one, such as a list of
+/// hundreds of operators, that leaves the part around the difference.
+pub fn abridge(values: [Option<&str>; 2]) -> [Option<String>; 2] {
+    const MAX_BYTES: usize = 8 << 10;
+    /// More than an item of any list.
+    const AROUND_BYTES: usize = 256;
+    let [old, new] = values.map(|it| it.unwrap_or_default().bytes());
+    let head = old.clone().zip(new.clone()).take_while(|(a, b)| a == b).count();
+    let [old, new] = [old, new].map(|it| it.skip(head).rev());
+    let tail = old.zip(new).take_while(|(a, b)| a == b).count();
+    let abridge = |value: &str| {
+        if value.len() <= MAX_BYTES {
+            return value.to_owned();
+        }
+        let start = head.saturating_sub(AROUND_BYTES);
+        let end = (value.len() - tail.saturating_sub(AROUND_BYTES)).min(start + MAX_BYTES);
+        let [before, after] = [start > 0, end < value.len()].map(|it| if it { "..." } else { "" });
+        format!("{before}{}{after}", String::from_utf8_lossy(&value.as_bytes()[start..end]))
+    };
+    values.map(|it| it.map(abridge))
+}
+
 /// The file as it was before a change.
 pub struct Former(String);
 
@@ -148,7 +170,13 @@ impl Directory {
         self.replace(SETTINGS, &assign(&text, assignments)?, 0o644).map(|()| Former(text))
     }
 
-    pub fn take_back(&self, Former(text): Former) -> Result<()> {
-        self.replace(SETTINGS, &text, 0o644)
+    /// Returns the refusal, with what has become of the file.
+    pub fn take_back(&self, Former(text): Former, refusal: anyhow::Error) -> anyhow::Error {
+        match self.replace(SETTINGS, &text, 0o644) {
+            Ok(()) => refusal.context("nothing is changed"),
+            Err(error) => {
+                error.context(format!("{refusal:#}; and {SETTINGS} still has the change"))
+            }
+        }
     }
 }

@@ -21,6 +21,7 @@ pub mod addresses;
 pub mod ballast;
 pub mod changes;
 mod devices;
+mod giving_way;
 mod host_port;
 pub mod invitation;
 pub mod keys;
@@ -39,6 +40,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -88,7 +90,7 @@ pub struct Directory {
 
 /// Proof that no other process has the store open.
 pub struct Lock {
-    _file: File,
+    file: Arc<File>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -248,6 +250,9 @@ impl Directory {
         if let NbdAddress::Unix(path) = &mut settings.nbd {
             *path = base.join(&path);
         }
+        if let Some(path) = settings.named_budget() {
+            settings.machine_budget = Some(base.join(path));
+        }
         if let Some(tls) = &mut settings.nbd_tls {
             for path in [&mut tls.certificate, &mut tls.key, &mut tls.client_ca] {
                 *path = base.join(&path);
@@ -334,6 +339,10 @@ impl Directory {
     }
 
     pub fn lock(&self) -> Result<Lock> {
+        self.lock_after(|_| {})
+    }
+
+    fn lock_after(&self, prepare: impl FnOnce(&File)) -> Result<Lock> {
         let path = self.path.join(LOCK);
         // Root may run this, and the node's user may have put a link or a pipe here.
         let mut options = OpenOptions::new();
@@ -344,6 +353,7 @@ impl Directory {
         let file = existing
             .or_else(|_| self.with_room(|| options.open(&path)))
             .with_context(|| format!("cannot open {}", path.display()))?;
+        prepare(&file);
         ensure!(
             lock_within(&file, LOCK_PATIENCE)?,
             "{} is locked: another twinvol is already running on it; stop that one first",
@@ -357,7 +367,7 @@ impl Directory {
             "{} is locked: an earlier write to it has not finished; check that disk",
             self.memo().display()
         );
-        Ok(Lock { _file: file })
+        Ok(Lock { file: file.into() })
     }
 
     /// Held from reading the settings or the keys until the change is saved and taken up. Otherwise

@@ -241,6 +241,11 @@ impl Settings {
         Ok(())
     }
 
+    /// `machine_budget`, unless that is one of its two words.
+    pub fn named_budget(&self) -> Option<&PathBuf> {
+        self.machine_budget.as_ref().filter(|it| !matches!(it.to_str(), Some("auto" | "off")))
+    }
+
     pub fn identity(&self) -> Identity {
         Identity { volume: self.volume.clone(), node: self.node.clone(), size_bytes: self.size.0 }
     }

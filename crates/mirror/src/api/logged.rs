@@ -11,6 +11,10 @@ pub struct Logged {
     resolves: BTreeSet<u32>,
     /// The copies and snapshots that have been released since they were last listed.
     released: BTreeSet<String>,
+    /// How each copy that has not been released was listed.
+    copies: BTreeMap<String, Act>,
+    /// What the volume has grown to.
+    sizes_bytes: BTreeSet<u64>,
     /// The latest for each copy.
     settlements: BTreeMap<String, Act>,
     /// By their ids, the latest names of the snapshots that have not been released.
@@ -19,8 +23,8 @@ pub struct Logged {
 
 impl Logged {
     /// The names of the only events that count here.
-    pub const EVENTS: [&str; 6] =
-        ["resolve", "release", "copy", "doubt_copy", "settle", "snapshot"];
+    pub const EVENTS: [&str; 7] =
+        ["resolve", "release", "copy", "doubt_copy", "settle", "snapshot", "grow"];
 
     /// Takes the log's next entry. False if that only repeats a decision.
     pub fn take(&mut self, act: &Act) -> bool {
@@ -28,10 +32,20 @@ impl Logged {
             Act::Resolve { decision: Some(id), .. } => return self.resolves.insert(*id),
             // Backups may bring a copy back without an entry, so a release that is made now is never a repeat.
             Act::Release { copy, heard, .. } => {
+                self.copies.remove(copy);
                 return self.released.insert(copy.clone()) || !heard;
             }
-            Act::OldRelease { copy, .. } => _ = self.released.insert(copy.clone()),
-            Act::Copy { copy, .. } | Act::DoubtCopy { copy, .. } => _ = self.released.remove(copy),
+            Act::OldRelease { copy, .. } => {
+                self.copies.remove(copy);
+                self.released.insert(copy.clone());
+            }
+            Act::Copy { copy, .. } | Act::DoubtCopy { copy, .. } => {
+                self.released.remove(copy);
+                return self.copies.insert(copy.clone(), act.clone()).as_ref() != Some(act);
+            }
+            Act::Grow { asker, size_bytes, .. } => {
+                return self.sizes_bytes.insert(*size_bytes) || asker.is_some();
+            }
             Act::Settle { copy, .. } => {
                 return self.settlements.insert(copy.clone(), act.clone()).as_ref() != Some(act);
             }

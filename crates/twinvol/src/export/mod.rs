@@ -79,7 +79,7 @@ fn is_partial(report: &Report, id: CopyId) -> bool {
 /// A daemon of 0.1.0 names no flaw, so its report has to show that there is none.
 fn unspoken_flaw(report: &Report) -> Option<BackupFlaw> {
     match report.status.freshness {
-        _ if !report.version.starts_with("0.1.") => None,
+        _ if !report.is_of_first_release() => None,
         _ if !report.status.losses.is_empty() => Some(BackupFlaw::Loss),
         _ if report.has(MEMO_LOST) => Some(BackupFlaw::MemoLost),
         Freshness::Behind => Some(BackupFlaw::Behind),
@@ -156,7 +156,7 @@ fn read_from_daemon(
 }
 
 fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
-    let lock = directory.lock()?;
+    let lock = directory.lock_to_read(crate::give_way)?;
     let mut files = directory.open_store(&lock, false)?;
     directory.check_if_overwritten(&mut files, false);
     let memo = MemoFile::peek(directory.memo());

@@ -21,6 +21,7 @@ impl Node {
         let on_one_disk =
             on_one_disk.chain(doubt_copies.iter().filter(|it| it.on_one_disk).map(|it| it.blocks));
         status.changed_blocks = changed_blocks;
+        status.promoted = versions.is_promoted();
         status.first_change_unix_seconds =
             versions.first_change_unix_seconds().filter(|_| changed_blocks > 0);
         status.doubt_blocks = doubt_blocks;

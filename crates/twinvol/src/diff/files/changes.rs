@@ -53,6 +53,8 @@ pub(super) fn alone(side @ Side { tree, since }: &Side) -> Vec<Change<'_>> {
         _ if it.may_have_new_data && side.may_have_written_alone(it.inode.modified) => {
             Some(How::Written)
         }
+        // Nothing tells a punched hole from a new date.
+        _ if is_late(it.inode.modified) && is_late(it.inode.changed) => Some(How::Written),
         _ => is_late(it.inode.changed).then_some(How::Touched),
     };
     tree.0.iter().filter_map(|it| Some(change(it, how(it)?))).collect()
@@ -148,9 +150,10 @@ impl<'a> Judge<'a> {
         let inode = ours.inode;
         let is_ours = inode != theirs.inode
             && (inode.changed >= theirs.inode.changed || self.is_late(inode.changed));
-        let seems_written = (ours.may_have_new_data
-            || (is_ours && inode.bytes != theirs.inode.bytes))
-            && self.may_be_late(inode.modified);
+        let differs = is_ours && (inode.bytes, ours.layout) != (theirs.inode.bytes, theirs.layout);
+        let may_be_theirs = theirs.has_new_data || self.turned().may_be_late(theirs.inode.modified);
+        let seems_written = (differs && !may_be_theirs)
+            || ((differs || ours.may_have_new_data) && self.may_be_late(inode.modified));
         if is_ours && ours.path != theirs.path && self.has_moved(ours, theirs) {
             Some(Change { old_path: Some(&theirs.path), ..change(ours, How::Renamed) })
         } else if inode.is_directory {

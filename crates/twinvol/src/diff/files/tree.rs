@@ -1,11 +1,12 @@
 //! All the files of one side, as the kernel shows them once it has replayed the journal.
 
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Mutex;
 use std::thread;
 use std::time::UNIX_EPOCH;
@@ -13,6 +14,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use fiemap::{Fiemap, FiemapExtentFlags};
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use twinvol_admin::report::diff::blocks_of;
 use twinvol_store::{BLOCK_BYTES, BlockSet};
 
@@ -33,6 +35,9 @@ pub(super) struct Entry {
     pub(super) may_have_new_data: bool,
     /// and some that it shares with no other file is not.
     pub(super) has_old_data: bool,
+    /// A hash of where its data lies, and of any that is kept in its inode. A punched hole or a reflink
+    /// changes the contents and writes none of the file's blocks.
+    pub(super) layout: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,13 +103,21 @@ fn read_directory(
     written: &Written<'_>,
     into: &mut Vec<Entry>,
 ) -> io::Result<()> {
-    let directory = open_in(root, &[b".", path].concat())?;
+    // Name by name, since the whole may be longer than the kernel takes.
+    let mut names = path.split(|&it| it == b'/').skip(1);
+    let directory = names.try_fold(open_in(root, b".")?, |it, name| open_in(&it, name))?;
     for child in fs::read_dir(format!("/proc/self/fd/{}", directory.as_raw_fd()))? {
         let child = child?;
         let (name, found) = (child.file_name(), child.metadata()?);
         let mut entry = Entry::new([path, b"/", name.as_bytes()].concat().into(), &found);
         if found.is_file() && found.len() > 0 {
-            entry.note_extents(open_in(&directory, name.as_bytes())?, written)?;
+            match open_in(&directory, name.as_bytes()) {
+                // An encrypted file does not say where it lies, so its times must decide.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::NOKEY) => {
+                    entry.may_have_new_data = true;
+                }
+                file => entry.note_extents(&file?, written)?,
+            }
         }
         into.push(entry);
     }
@@ -127,13 +140,27 @@ impl Entry {
             links: found.nlink(),
             is_directory: found.is_dir(),
         };
-        Entry { path, inode, has_new_data: false, may_have_new_data: false, has_old_data: false }
+        Entry {
+            path,
+            inode,
+            has_new_data: false,
+            may_have_new_data: false,
+            has_old_data: false,
+            layout: 0,
+        }
     }
 
-    fn note_extents(&mut self, file: File, written: &Written<'_>) -> io::Result<()> {
-        for extent in Fiemap::new(file) {
+    fn note_extents(&mut self, file: &File, written: &Written<'_>) -> io::Result<()> {
+        let mut layout = DefaultHasher::new();
+        for extent in Fiemap::new(file.try_clone()?) {
             let extent = extent?;
+            if extent.fe_flags.contains(FiemapExtentFlags::DATA_INLINE) {
+                let mut data = [0; BLOCK_BYTES];
+                let bytes = file.read_at(&mut data, extent.fe_logical)?;
+                data[..bytes].hash(&mut layout);
+            }
             if !extent.fe_flags.contains(FiemapExtentFlags::UNWRITTEN) {
+                (extent.fe_logical, extent.fe_physical, extent.fe_length).hash(&mut layout);
                 let first = written.start + extent.fe_physical;
                 self.note_data(
                     first..first + extent.fe_length,
@@ -142,6 +169,7 @@ impl Entry {
                 );
             }
         }
+        self.layout = layout.finish();
         Ok(())
     }
 
