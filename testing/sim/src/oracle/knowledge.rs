@@ -287,15 +287,6 @@ impl Oracle {
         self.observe_feed(side, sight, status);
         self.nodes[side].disk.has_note |= sight.node.is_at_rest() || is_mirroring(status.state);
         self.nodes[side].lost_blocks = status.losses.iter().map(|loss| loss.blocks).sum();
-        // Beside a peer whose whole machine has gone back, a node's last sales look like writes in flight.
-        let is_unsure = |it: Side| {
-            self.has_kept_memo[it] == Some(true)
-                && self.has_kept_memo[it.peer()] == Some(false)
-                && status.possible_losses.iter().any(|loss| loss.node == it.name())
-        };
-        if Side::BOTH.into_iter().any(is_unsure) {
-            self.nodes[side].lost_blocks = None;
-        }
         let times = status.losses.iter().map(|loss| loss.since_unix_seconds.unwrap_or(0));
         self.nodes[side].lost_since_seconds =
             times.min().unwrap_or(0).saturating_sub(CLOCK_LEADS[Side::B]);

@@ -242,8 +242,6 @@ pub(crate) struct Oracle {
     replaced_at: Tick,
     /// What the volumes may have had that were replaced. A memo may carry the last of that.
     replaced_volumes: [Pieces; 2],
-    /// The last replacement, if any, was of the data disk alone.
-    has_kept_memo: [Option<bool>; 2],
     /// When either node last took a message from each link.
     last_messages: BTreeMap<LinkId, Tick>,
     /// When each node's operator last asked for `accept`, or 0.
@@ -306,7 +304,6 @@ impl Oracle {
             rewritten: setup.config.auto_merge,
             paired_until: 0,
             replaced_at: 0,
-            has_kept_memo: [None; 2],
             replaced_volumes: Default::default(),
             last_messages: BTreeMap::new(),
             overruled_at: 0,
@@ -450,7 +447,7 @@ impl Oracle {
         let mut disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
         let old = &mut self.nodes[side].disk;
         self.replaced_volumes[side].add(&old.volume.may_have);
-        (disk.is_unopened_backup, self.has_kept_memo[side]) = (true, Some(keeps_memo));
+        disk.is_unopened_backup = true;
         if let Some(known) = old.known_without_note.take() {
             old.known = known;
         }

@@ -36,6 +36,8 @@ struct Open {
     is_prepared: bool,
     /// Of the memo that was found, until they are known to be durable.
     unsure: Pages,
+    /// The last save that the node has asked for.
+    asked: SaveId,
     /// Each with the key of its [`Due::Memo`].
     writing: Option<(u64, Writing, Pages)>,
     syncing: Option<(u64, Syncing, Moment)>,
@@ -68,6 +70,7 @@ impl World {
             sequence: found.newest().map_or(0, |it| it.sequence),
             is_prepared: false,
             unsure: found.pages(),
+            asked: SaveId::default(),
             writing: None,
             syncing: None,
             is_frozen: false,
@@ -116,6 +119,7 @@ impl World {
     pub(super) fn save_memo(&mut self, side: Side, id: SaveId, bytes: Bytes) {
         let open = self.machines[side].memo.open.as_mut().expect("the process runs");
         open.saver.save(id, bytes);
+        open.asked = id;
         self.begin_memo_write(side);
     }
 
@@ -186,7 +190,7 @@ impl World {
             }
         };
         // A save that has failed is tried again with the next, or once the disk has been mended.
-        let goes_on = !matches!(event, Event::MemoFailed(_));
+        let goes_on = !matches!(event, Event::MemoFailed(id) if id >= open.asked);
         match event {
             Event::MemoWritten(_) => self.deliver_by(side, event, self.now + self.setup.burst),
             _ => self.deliver(side, event),

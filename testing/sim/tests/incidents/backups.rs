@@ -26,16 +26,9 @@ fn last_sale_before_a_cut(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
 
 /// The same through the peer, which loses power before it has logged the confirmation.
 fn last_sale_before_a_power_loss(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
-    power_loss_after_last_sale(seed, side, 0)
-}
-
-fn power_loss_after_last_sale(seed: u64, side: Side, after_millis: u64) -> (Pair, Backup, WriteId) {
     let mut pair = filled_pair(seed);
     let backup = pair.back_up(side);
     let sale = pair.write(side.peer(), 1);
-    if after_millis > 0 {
-        pair.run_for(millis(after_millis));
-    }
     pair.lose_power(side.peer());
     pair.separate();
     pair.start(side.peer());
@@ -174,9 +167,7 @@ fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
 fn a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash() {
     let cases = [(A, false), (A, true), (B, false), (B, true)].into_iter();
     for ((side, meets), is_whole_machine) in cases.flat_map(|it| [(it, false), (it, true)]) {
-        // Only the watermark can speak against a whole machine, and that trails by 20 ms.
-        let (seed, after_millis) = (3 + u64::from(meets), if is_whole_machine { 35 } else { 0 });
-        let (mut pair, backup, sale) = power_loss_after_last_sale(seed, side, after_millis);
+        let (mut pair, backup, sale) = last_sale_before_a_power_loss(3 + u64::from(meets), side);
         pair.set_memo_goes_too(is_whole_machine);
         pair.restore(&backup);
         pair.start(side);

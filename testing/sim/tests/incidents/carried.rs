@@ -1,4 +1,4 @@
-//! The memo carries small commits beside the data's sync, and its watermark trails.
+//! The memo carries a lone node's small commits beside the data's sync.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -44,7 +44,8 @@ fn losses(pair: &Pair) -> [usize; 2] {
 
 #[test]
 fn a_disk_that_goes_back_by_a_carried_sale_is_mended_and_says_so() {
-    for (seed, (seller, struck, is_cut)) in (0..30).zip(CASES.into_iter().cycle()) {
+    for (seed, (seller, struck, is_cut)) in (0..30).zip(CASES.into_iter().filter(|it| it.2).cycle())
+    {
         let mut pair = selling(usual(seed), seller, is_cut);
         let backup = pair.back_up(struck);
         let sale = pair.write(seller, 1);
@@ -53,6 +54,19 @@ fn a_disk_that_goes_back_by_a_carried_sale_is_mended_and_says_so() {
         assert!(has_put_back(&mut pair, struck), "seed {seed}");
         pair.heal_and_settle();
         assert_eq!((pair.read(struck.peer(), 1), losses(&pair)), (sale, [0; 2]));
+    }
+}
+
+#[test]
+fn a_disk_that_goes_back_by_a_mirrored_sale_serves_nothing_until_it_has_that_again() {
+    for (seed, (seller, struck, _)) in (0..20).zip(CASES.into_iter().filter(|it| !it.2).cycle()) {
+        let mut pair = selling(usual(seed), seller, false);
+        let backup = pair.back_up(struck);
+        let sale = pair.write(seller, 1);
+        goes_back(&mut pair, struck, &backup);
+        assert_eq!(pair.try_read(struck, Export::Volume, 1), Err(RequestError::Unavailable));
+        pair.heal_and_settle();
+        assert_eq!((pair.read(struck, 1), losses(&pair)), (sale, [0; 2]));
     }
 }
 
@@ -122,7 +136,7 @@ fn a_power_loss_at_any_step_of_a_sale_never_looks_like_a_rollback() {
             (!is_cut).then(|| pair.heal_until(State::Connected));
         }
         assert!(
-            outcomes.len() == 2 && has_put_back(&mut pair, struck),
+            outcomes.len() == 2 && has_put_back(&mut pair, struck) == is_cut,
             "seed {seed}: {outcomes:?}"
         );
         pair.heal_and_settle();
@@ -247,7 +261,7 @@ fn a_stopped_node_exports_a_sale_that_only_its_memo_has_and_the_memo_does_not_sh
 }
 
 #[test]
-fn a_sale_is_a_possible_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine_goes_back() {
+fn a_sale_is_a_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine_goes_back() {
     for (setup, seller) in [(usual(7), A), (usual(7), B), (with_two_syncs(7), A)] {
         let mut pair = selling(setup, seller, false);
         let backup = pair.back_up(seller.peer());
@@ -258,12 +272,12 @@ fn a_sale_is_a_possible_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine
         pair.restore(&backup);
         Side::BOTH.into_iter().for_each(|side| pair.start(side));
         pair.run_for(millis(3000));
-        assert_eq!(losses(&pair), [1; 2]);
+        assert_eq!(Side::BOTH.map(|side| pair.status(side).losses.len()), [1; 2]);
     }
 }
 
 #[test]
-fn a_last_sale_is_a_possible_loss_although_the_nodes_first_meet_while_its_disk_is_out() {
+fn a_last_sale_is_a_loss_although_the_nodes_first_meet_while_its_disk_is_out() {
     let mut unreported = Vec::new();
     for (seed, seller) in (0..6).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
         let mut pair = selling(usual(seed), seller, false);
