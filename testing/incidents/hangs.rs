@@ -9,11 +9,7 @@ use std::time::{Duration, Instant};
 use mio::{Poll, Token, Waker};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use twinvol_host::directory::Directory;
-use twinvol_host::directory::memo::MemoFile;
 use twinvol_host::disk::{Files, engine};
-use twinvol_host::system::vigil;
-use twinvol_memo_file::Saver;
 use twinvol_rig::nbd::Client;
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
 use twinvol_store::disk::{Disk, File, Op, OpId};
@@ -304,35 +300,6 @@ fn a_daemon_that_crashes_on_a_hung_disk_lets_go_of_its_clients_and_ports() {
     end_on_a_hung_disk("", Signal::ABORT);
 }
 
-/// In a vigil the kernel has the write, and no thread of a killed daemon would be left to show that.
-#[test]
-fn a_save_that_hangs_in_the_memos_ring_keeps_the_directory_locked() {
-    wait_for_turn();
-    let disk = Mount::small(64 * MIB);
-    let directory = Directory::new(disk.join(""));
-    drop(directory.lock().unwrap());
-    let (mut memo, _) = MemoFile::open(directory.memo()).unwrap();
-    memo.use_ring();
-    vigil::keep(true);
-    let (mut saver, (go_on, is_over)) = (Saver::new(memo.found()), mpsc::channel::<()>());
-    let saves = thread::spawn(move || {
-        while is_over.try_recv() == Err(mpsc::TryRecvError::Empty) {
-            saver.save(Default::default(), "memo".into());
-            let mut writing = saver.begin_write().unwrap();
-            memo.write(&mut writing).unwrap().sync().unwrap();
-            saver.written(writing);
-        }
-    });
-    // The first saves of a burst do not go through the ring.
-    wait_until("a save that hangs keeps others out", || {
-        let _frozen = Frozen::new(&disk);
-        directory.lock().is_err_and(|it| it.to_string().contains("an earlier write"))
-    });
-    drop(go_on);
-    saves.join().unwrap();
-    directory.lock().unwrap();
-}
-
 /// Its late write would land among those of the next daemon.
 fn end_on_a_hung(file: &str) {
     let thread = file.trim_end_matches(".log");
@@ -345,11 +312,7 @@ fn end_on_a_hung(file: &str) {
     let record = Record::written(&pair.a, 0..10);
     pair.wait_for("connected");
     let client = pair.a.client();
-    // Or the disk would hold the closing of the stamp, and no write of the memo would begin.
-    let is_open =
-        || fs::read_to_string(disk.join("memo-stamp")).is_ok_and(|it| it.contains("open"));
     wait_for_rest(&pair.a);
-    wait_until("the stamp is closed", || !is_open());
     let frozen = Frozen::new(&disk);
     pair.b.stop();
     let mut writer = pair.a.client();

@@ -461,12 +461,6 @@ fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
     let mut record = Record::written(&pair.b, 0..10);
     pair.a.stop();
     record.write(&pair.b, 0..10);
-    // A node closes its stamp before a save that comes so long after the last. No word outlasts a reboot.
-    twinvol_rig::wait_until("the stamp is closed", || {
-        let is_closed = || crate::leased_stamp::lease(&pair.b).is_none();
-        pair.b.resume();
-        is_closed() && pair.b.pause() && is_closed()
-    });
     pair.b.kill();
     std::thread::sleep(A_WHILE);
     let memo = pair.b.settings.dir.join("memo");

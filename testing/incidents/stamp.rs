@@ -1,0 +1,157 @@
+//! The memo's stamp on a busy node: no restore may go unnoticed, and no crash pass for one.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use twinvol_drill::disk::Health;
+use twinvol_rig::Side::B;
+use twinvol_rig::{Builder, Node, Pair};
+
+use crate::old_disks::{A_WHILE, write_over};
+use crate::support::*;
+
+fn quick() -> Builder {
+    depot().config("peer_search = '100ms'")
+}
+
+/// Leaves the node paused.
+fn pause_in_a_burst(node: &Node, record: &mut Record) {
+    node.resume();
+    (0..10).for_each(|block| record.write(node, [block]));
+    assert!(node.pause());
+}
+
+/// A reboot takes away any file in memory that the stamp names.
+fn clear_memory(node: &Node) {
+    let stamp = fs::read_to_string(node.settings.dir.join("memo-stamp")).unwrap();
+    let Some(name) = stamp.lines().nth(1) else { return };
+    for directory in ["/run/twinvol", "/dev/shm"] {
+        _ = fs::remove_file(Path::new(directory).join(format!("twinvol-stamp-{name}")));
+    }
+}
+
+/// As a write does that is torn, or that fails, or that lands late.
+fn give_the_memo_a_new_time(node: &Node) {
+    let memo = node.settings.dir.join("memo");
+    fs::write(&memo, fs::read(&memo).unwrap()).unwrap();
+}
+
+#[track_caller]
+fn assert_b_sells_alone_and_nothing_is_lost(pair: &Pair, mut record: Record) {
+    clear_memory(&pair.b);
+    pair.b.start();
+    record.write(&pair.b, 5..15);
+    pair.a.start();
+    pair.assert_level(&record);
+    for list in ["losses", "possible_losses"] {
+        assert_eq!(pair.a.status()[list].to_string(), "[]");
+    }
+}
+
+#[test]
+fn a_backup_of_the_same_burst_is_a_loss_even_after_a_reboot() {
+    let pair = quick().start();
+    let (backup, mut record) = (pair.scratch().join("backup"), Record::written(&pair.b, 0..10));
+    let dir = &pair.b.settings.dir;
+    pair.a.stop();
+    pause_in_a_burst(&pair.b, &mut record);
+    copy_dir(dir, &backup);
+    // Copying the data takes too long for one burst, but copying the memo does not.
+    pause_in_a_burst(&pair.b, &mut record);
+    fs::copy(dir.join("memo"), backup.join("memo")).unwrap();
+    pause_in_a_burst(&pair.b, &mut record);
+    pair.b.kill();
+    write_over(&backup, dir);
+    clear_memory(&pair.b);
+    pair.b.start();
+    assert_critical(&pair.b, "OLD_DISK");
+    pair.a.start();
+    pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
+    assert_mentions(&pair.b.log(), "may be a backup");
+}
+
+/// K7.
+#[test]
+fn a_late_write_or_a_chmod_as_the_power_fails_in_a_burst_is_no_restore() {
+    let chmod = |node: &Node| _ = tool("chmod", &["600", text(&node.settings.dir.join("memo"))]);
+    for touch in [give_the_memo_a_new_time, chmod] {
+        let pair = quick().start();
+        let mut record = Record::written(&pair.b, 0..10);
+        pair.a.stop();
+        pause_in_a_burst(&pair.b, &mut record);
+        pair.b.kill();
+        std::thread::sleep(A_WHILE);
+        touch(&pair.b);
+        assert_b_sells_alone_and_nothing_is_lost(&pair, record);
+    }
+}
+
+fn written_at(node: &Node) -> std::time::SystemTime {
+    node.settings.dir.join("memo").metadata().unwrap().modified().unwrap()
+}
+
+#[test]
+fn a_memos_disk_that_stalls_or_fails_in_a_burst_before_a_power_loss_is_no_restore() {
+    for health in [Health::Hung, Health::Failing] {
+        let pair = Servers::start(quick());
+        let mut record = Record::written(&pair.b, 0..10);
+        pair.a.stop();
+        let mut client = pair.b.client();
+        pause_in_a_burst(&pair.b, &mut record);
+        let (before, began) = (written_at(&pair.b), Instant::now());
+        pair.system_disk(B).set_health(health);
+        pair.b.resume();
+        // It is the length of the fault.
+        while began.elapsed() < A_WHILE + Duration::from_millis(500) {
+            record.try_write(&mut client, [20]).unwrap();
+        }
+        let is_late = written_at(&pair.b) > before + A_WHILE;
+        pair.lose_power(&[B], || ());
+        // Its journal might have reached the disk.
+        is_late.then(|| give_the_memo_a_new_time(&pair.b));
+        assert_b_sells_alone_and_nothing_is_lost(&pair, record);
+    }
+}
+
+#[test]
+fn a_sale_during_such_a_stall_outlasts_a_kill_and_is_missed_if_the_data_goes_back() {
+    let pair = Servers::start(quick());
+    let mut record = Record::written(&pair.b, 0..10);
+    pair.a.stop();
+    let mut client = pair.b.client();
+    pause_in_a_burst(&pair.b, &mut record);
+    pair.system_disk(B).set_health(Health::HangsAfterFlushes(0));
+    pair.b.resume();
+    record.try_write(&mut client, [20]).unwrap();
+    record.try_write(&mut client, [21]).unwrap();
+    let before = pair.data_disk(B).backup();
+    client.write(MIB, &vec![1; 1 << 20]).unwrap();
+    pair.b.begin_kill();
+    pair.system_disk(B).set_health(Health::Working);
+    pair.b.kill();
+    pair.data_disk(B).restore(before).unwrap();
+    pair.b.start();
+    assert_critical(&pair.b, "OLD_DISK");
+}
+
+#[test]
+fn a_power_loss_in_a_burst_is_no_restore() {
+    let pair = Servers::start(quick());
+    let mut record = Record::written(&pair.b, 0..10);
+    pair.a.stop();
+    pause_in_a_burst(&pair.b, &mut record);
+    pair.lose_power(&[B], || ());
+    std::thread::sleep(A_WHILE);
+    assert_b_sells_alone_and_nothing_is_lost(&pair, record);
+}
+
+#[test]
+fn a_stamp_that_is_deleted_under_a_busy_node_is_made_anew() {
+    let pair = quick().start();
+    let (mut record, stamp) =
+        (Record::written(&pair.b, 0..10), pair.b.settings.dir.join("memo-stamp"));
+    fs::remove_file(&stamp).unwrap();
+    record.write(&pair.b, [1]);
+    assert!(stamp.exists());
+}
