@@ -1,6 +1,6 @@
 # Leasing the stamp
 
-The first build weakened a promise, and was taken out. It is kept as `experiments/leased-stamp/leased-stamp.patch`, which applies to 67ecc11d. The second narrows that hole to [two cases](#what-is-left).
+The first build weakened a promise, and was taken out. It is kept as `experiments/leased-stamp/leased-stamp.patch`, which applies to 67ecc11d. The second narrows that hole to [two cases](#what-is-left). It went out in 0.2.0, and was then taken out too ([K7](bugs/K07-a-power-loss-passes-for-a-restore.md)).
 
 ## The problem
 

@@ -130,8 +130,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let origin = Moment::now();
     let (path, memos_waker) = (directory.memo(), waker.clone());
     let open_memo = move || {
-        let (mut file, bytes) = MemoFile::open(path)?;
-        file.use_ring();
+        let (file, bytes) = MemoFile::open(path)?;
         anyhow::Ok((
             file.born_unix_millis(),
             file.may_be_own(),

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use mio::Waker;
 use twinvol_admin::report::health::{Finding, MEMO_SLOW};
 use twinvol_admin::report::latency::Histogram;
-use twinvol_host::directory::memo::{Lease, MemoFile, Pace, Written};
+use twinvol_host::directory::memo::{MemoFile, Pace, Written};
 use twinvol_host::system::vigil;
 use twinvol_memo_file::Saver;
 use twinvol_mirror::{Event, SaveId};
@@ -31,7 +31,7 @@ struct Queue {
     /// The last that was.
     written: Option<Written>,
     /// The latest, until it has been written, or has failed.
-    unwritten: Option<(SaveId, Bytes)>,
+    unwritten: Option<SaveId>,
     /// While the first thread is at work: from when the second stands in.
     overdue_at: Option<Instant>,
     pace: Pace,
@@ -41,7 +41,6 @@ struct Shared {
     /// Never held for a call to the disk.
     queue: Mutex<Queue>,
     file: Mutex<MemoFile>,
-    lease: Arc<Lease>,
     /// For the first thread, while it keeps the [`vigil`].
     is_called: AtomicBool,
     news: Sender<Event>,
@@ -60,11 +59,11 @@ pub(super) struct MemoWriter {
 
 impl MemoWriter {
     pub(super) fn start(file: MemoFile, waker: Arc<Waker>) -> io::Result<MemoWriter> {
-        let ((sender, news), lease) = (mpsc::channel(), file.lease());
+        let (sender, news) = mpsc::channel();
         let (saver, pace) = (Saver::new(file.found()), Pace::default());
         let queue = Queue { saver, written: None, unwritten: None, overdue_at: None, pace }.into();
         let (file, is_called) = (file.into(), false.into());
-        let shared = Arc::new(Shared { queue, file, lease, is_called, news: sender, waker });
+        let shared = Arc::new(Shared { queue, file, is_called, news: sender, waker });
         let named = |name: &str| thread::Builder::new().name(name.into());
         let its = shared.clone();
         let first = named("memo-sync").spawn(move || its.save())?.thread().clone();
@@ -76,7 +75,7 @@ impl MemoWriter {
     pub(super) fn save(&mut self, id: SaveId, bytes: Bytes) {
         {
             let mut queue = self.shared.queue();
-            queue.unwritten = Some((id, bytes.clone()));
+            queue.unwritten = Some(id);
             queue.saver.save(id, bytes);
         }
         (self.last, self.awaited) = (Some(id), Some(id));
@@ -85,9 +84,8 @@ impl MemoWriter {
         self.first.unpark();
     }
 
-    /// The same memo, under a later time. It leaves the stamp closed.
+    /// The same memo, under a later time.
     pub(super) fn save_for_stop(&mut self) {
-        self.shared.lease.stop();
         self.shared.queue().saver.save_again();
         self.awaited = self.last;
         self.first.unpark();
@@ -149,8 +147,6 @@ impl Shared {
             }
             if self.sync(began) || has_written {
                 let _ = self.waker.wake();
-            } else {
-                let _the_next_write_reports_it = self.lease.close_in_lull();
             }
             if has_written || is_time_to_look {
                 seen_at = began;
@@ -164,7 +160,7 @@ impl Shared {
             if has_written && !is_failing && vigil::watch(|| self.is_called.load(Relaxed)) {
                 continue;
             }
-            let rest = self.lease.lull_in().unwrap_or(GLANCE.saturating_sub(seen_at.elapsed()));
+            let rest = GLANCE.saturating_sub(seen_at.elapsed());
             thread::park_timeout(if is_failing { RETRY } else { rest });
         }
     }
@@ -173,25 +169,14 @@ impl Shared {
     fn stand_in(&self, first: &Thread) -> ! {
         loop {
             thread::park();
-            let has_news = match self.file.try_lock() {
-                Ok(mut file) if !self.lease.may_be_open() => self.write(&mut file),
-                _ => self.keep_late(),
-            };
-            if has_news {
+            if self.write(&mut self.file()) {
                 first.unpark();
                 let _ = self.waker.wake();
             }
         }
     }
 
-    /// This and the next two return whether they have left news for the event loop.
-    fn keep_late(&self) -> bool {
-        let Some((id, memo)) = self.queue().unwritten.clone() else { return false };
-        let is_kept = self.lease.keep_late(id, &memo);
-        is_kept.then(|| self.conclude(None, |_| Event::MemoWritten(id)));
-        is_kept
-    }
-
+    /// This and the next return whether they have left news for the event loop.
     fn write(&self, file: &mut MemoFile) -> bool {
         let Some(mut writing) = self.queue().saver.begin_write() else { return false };
         match file.write(&mut writing) {
@@ -200,7 +185,6 @@ impl Shared {
                 queue.saver.written(writing)
             }),
             Err(error) => {
-                self.keep_late();
                 self.conclude(Some(error), |queue| queue.saver.write_failed(writing));
             }
         }
@@ -228,7 +212,7 @@ impl Shared {
             let mut queue = self.queue();
             let (was_failing, event) = (queue.saver.is_failing(), tell(&mut queue));
             if let Event::MemoWritten(done) | Event::MemoFailed(done) = event {
-                queue.unwritten.take_if(|(id, _)| *id <= done);
+                queue.unwritten.take_if(|id| *id <= done);
             }
             let _the_loop_has_ended = self.news.send(event);
             (was_failing, queue.saver.is_failing())

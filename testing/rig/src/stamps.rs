@@ -1,4 +1,4 @@
-//! A daemon that is killed while it is busy leaves a file in `/dev/shm` for its next start. The last
+//! A daemon of 0.2.0 that is killed while busy leaves a file in `/dev/shm` for its next start. The last
 //! one's would stay until the machine restarts, and so would that of a directory which is wiped.
 
 use std::fs::{self, File};

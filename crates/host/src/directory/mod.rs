@@ -359,7 +359,7 @@ impl Directory {
             "{} is locked: another twinvol is already running on it; stop that one first",
             self.path.display()
         );
-        // The kernel may still be saving the memo of a daemon that was killed.
+        // The kernel may still be saving the memo of a killed daemon of 0.2.0, which used a ring.
         let nonblocking = OFlags::NONBLOCK.bits().cast_signed();
         let memo = OpenOptions::new().read(true).custom_flags(nonblocking).open(self.memo());
         ensure!(

@@ -28,7 +28,6 @@ pub use self::files::changed_at;
 pub(crate) use self::files::lacks;
 pub use self::files::{Files, SEAL};
 pub(crate) use self::identity::birth;
-pub(crate) use self::ring::Ring;
 use self::workers::Batching;
 pub use self::workers::Engine;
 

@@ -25,11 +25,11 @@ pub(super) const DEPTH: u16 = 64;
 const REPORT_EVERY: Timespec = Timespec::new().nsec(20_000_000);
 const RETRY: Duration = Duration::from_millis(1);
 
-pub(crate) struct Ring(IoUring);
+pub(super) struct Ring(IoUring);
 
 impl Ring {
     /// For the calling thread alone.
-    pub(crate) fn open() -> io::Result<Ring> {
+    pub(super) fn open() -> io::Result<Ring> {
         // Cooperative completion needs Linux 5.19. Deferred completion would spare wake-ups too, but a
         // killed thread's transfers would then keep the files locked for as long as any other thread hangs.
         let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH.into());
@@ -39,7 +39,7 @@ impl Ring {
     }
 
     /// Opens or closes the calling thread's.
-    pub(crate) fn keep_if(is_wanted: bool, ring: &mut Option<Ring>) {
+    pub(super) fn keep_if(is_wanted: bool, ring: &mut Option<Ring>) {
         if is_wanted != ring.is_some() {
             *ring = is_wanted.then(Ring::open).and_then(Result::ok);
         }
@@ -94,12 +94,7 @@ impl Ring {
 
     /// The write may outlast this process. It keeps `file` open meanwhile, which must therefore hold the
     /// lock that the next daemon waits for.
-    pub(crate) fn write_durably(
-        &mut self,
-        file: &File,
-        from: &[u8],
-        offset: u64,
-    ) -> io::Result<usize> {
+    fn write_durably(&mut self, file: &File, from: &[u8], offset: u64) -> io::Result<usize> {
         let write = opcode::Write::new(Fd(file.as_raw_fd()), from.as_ptr(), length(from));
         let write = write.offset(offset).rw_flags(ReadWriteFlags::DSYNC.bits().cast_signed());
         // SAFETY: `from` stays borrowed until the write has completed, and nothing here panics meanwhile.

@@ -12,12 +12,11 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writing};
 use twinvol_mirror::{Node, SaveId};
 
-use super::direct::PageWriter;
-use super::lease::Lease;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
+use super::word::Word;
 use crate::directory::sync_directory;
-use crate::disk::{birth, changed_at, is_in_memory};
+use crate::disk::{birth, changed_at};
 use crate::units::unix_time;
 
 /// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
@@ -38,18 +37,17 @@ pub struct MemoFile {
     found: Slot,
     /// Its pages, until they are known to be durable.
     unsure: Pages,
-    writer: PageWriter,
-    lease: Arc<Lease>,
+    turn: Arc<Turn>,
+    /// One that could not be taken over at the start. The next write outdates it.
+    word: Option<Word>,
 }
 
 /// A memo that is in the file, and has yet to be synced and stamped.
 pub struct Written {
     sequence: u64,
-    /// `None` if the write has made it durable.
-    file: Option<Arc<File>>,
+    file: Arc<File>,
     path: Arc<Path>,
-    lease: Arc<Lease>,
-    at: Duration,
+    turn: Arc<Turn>,
 }
 
 impl MemoFile {
@@ -78,35 +76,33 @@ impl MemoFile {
         }
         let (late, trusted) =
             (newest.and(late_memo(&path)), newest.filter(|_| touched_at.is_none()));
-        let path = Arc::<Path>::from(path);
+        let stamp = Stamp::beside(&path);
+        let is_stamped = |sequence| {
+            stamp.as_ref().is_some_and(|it| it.is_untouched && !it.is_open && it.is_by(sequence))
+        };
+        let unstamped = trusted.filter(|&sequence| !is_stamped(sequence));
         let mut memo = MemoFile {
-            lease: Arc::new(Lease::new(path.clone(), trusted)),
-            path,
+            path: path.into(),
             file: None,
             sequence: newest.map_or(0, |sequence| sequence + 1),
             is_clock_ahead: None,
             touched_at,
             found: found.slot(),
             unsure: found.pages(),
-            writer: PageWriter::default(),
+            turn: Arc::default(),
+            word: stamp.and_then(|it| it.word),
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
         memo.file = memo.prepare().ok();
-        let _so_it_does_for_this = memo.file.as_ref().map(|_| memo.lease.close());
         // The first save may be torn too, and the stamp may be missing or have been touched.
-        if let Some(sequence) = trusted.filter(|_| memo.file.is_some())
-            && !Stamp::beside(&memo.path).is_some_and(|it| it.is_untouched && it.is_by(sequence))
-        {
-            let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.lease.turn);
-        }
+        let is_stamped = unstamped.is_none_or(|sequence| {
+            memo.file.is_some() && set_stamp(&memo.path, sequence, &memo.turn).is_ok()
+        });
         remove_stamp_left_behind(&memo.path)?;
-        let _or_it_stays_in_the_word = late.as_ref().map(|late| memo.take_in(late));
+        let is_in_file = late.as_ref().is_none_or(|late| memo.take_in(late).is_ok());
+        let is_taken_over = trusted.is_some() && is_stamped && is_in_file;
+        memo.word.take_if(|_| is_taken_over).into_iter().for_each(Word::remove);
         Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
-    }
-
-    /// Whenever the [`DiskEngine`](crate::disk::DiskEngine) has one.
-    pub fn use_ring(&mut self) {
-        self.writer.use_ring(!self.file.as_deref().is_some_and(is_in_memory));
     }
 
     /// Saves the late memo that the last daemon left.
@@ -114,7 +110,11 @@ impl MemoFile {
         let mut saver = Saver::new(self.found);
         saver.save(SaveId::default(), memo.to_vec().into());
         let mut writing = saver.begin_write().expect("one is due");
-        self.write(&mut writing)?.sync()?;
+        // It stays until its memo is durable.
+        let word = self.word.take();
+        let saved = self.write(&mut writing).and_then(|written| written.sync());
+        self.word = word;
+        saved?;
         self.found = writing.slot();
         Ok(())
     }
@@ -213,10 +213,6 @@ impl MemoFile {
         self.found
     }
 
-    pub fn lease(&self) -> Arc<Lease> {
-        self.lease.clone()
-    }
-
     pub fn write(&mut self, writing: &mut Writing) -> Result<Written> {
         if self.is_replaced() {
             log!("WARNING: {} was deleted or replaced; writing it anew", self.path.display());
@@ -224,46 +220,35 @@ impl MemoFile {
             writing.goes_to_new_file();
         }
         self.file.take_if(|_| writing.follows_error);
-        let lease = self.lease();
-        // To open the file again may take any time.
-        let closed = if self.file.is_some() { lease.close_in_lull() } else { lease.close() };
-        closed.with_context(|| format!("cannot write the stamp of {}", self.path.display()))?;
         // Before the clock is read, so that the wait does not make this write late.
-        let _held = lease.turn.lock();
-        let at = unix_time();
-        let now = u64::try_from(at.as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
+        let turn = self.turn.clone();
+        let _held = turn.lock();
+        let now = u64::try_from(unix_time().as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
         self.sequence = match now {
             Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
             _ => self.sequence | 1,
         };
         let file = self.write_slot(writing);
-        let (file, is_durable) =
-            file.with_context(|| format!("cannot write {}", self.path.display()))?;
+        let file = file.with_context(|| format!("cannot write {}", self.path.display()))?;
         self.is_clock_ahead.get_or_insert_with(|| {
             file.metadata().is_ok_and(|found| changed_at(&found) > unix_time() + SLACK / 2)
         });
         let sequence = self.sequence;
         (self.file, self.sequence) = (Some(file.clone()), sequence + 1);
-        lease.written(writing.id());
-        let file = (!is_durable).then_some(file);
-        Ok(Written { sequence, file, path: self.path.clone(), lease: self.lease(), at })
+        self.word.take().into_iter().for_each(Word::remove);
+        Ok(Written { sequence, file, path: self.path.clone(), turn: self.turn.clone() })
     }
 
-    /// Also returns whether the slot is durable already.
-    fn write_slot(&mut self, writing: &mut Writing) -> Result<(Arc<File>, bool)> {
+    fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
         let pages = writing.pages(self.sequence)?;
         let file = self.file.take().map_or_else(|| self.prepare(), Ok)?;
         if !self.unsure.is_empty() {
-            self.writer.write_to_cache(&file, &self.unsure)?;
+            write_pages(&file, &self.unsure)?;
             file.sync_data()?;
             self.unsure.clear();
         }
-        // If that hangs, no later memo can reach the cache. So there must be a word to take them.
-        let is_durable = self.lease.may_be_open() && self.writer.write_durably(&file, &pages)?;
-        if !is_durable {
-            self.writer.write_to_cache(&file, &pages)?;
-        }
-        Ok((file, is_durable))
+        write_pages(&file, &pages)?;
+        Ok(file)
     }
 
     /// It also makes durable what a daemon that was killed had written and not synced.
@@ -287,12 +272,21 @@ impl MemoFile {
 
 impl Written {
     pub fn sync(&self) -> Result<()> {
-        let synced = self.file.as_deref().map_or(Ok(()), File::sync_data);
-        synced.with_context(|| format!("cannot sync {}", self.path.display()))?;
+        self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
         // Only now, so that not even a power loss leaves the stamp ahead of the memo.
-        self.lease.saved(self.sequence, self.at);
+        let _the_next_save_tries_again = set_stamp(&self.path, self.sequence, &self.turn);
         Ok(())
     }
+}
+
+/// Each is written whole, so that it need not be read first. And one at a time, or the cache keeps them
+/// in one piece, which each sync then writes.
+fn write_pages(file: &File, pages: &Pages) -> std::io::Result<()> {
+    pages.iter().try_for_each(|(at, bytes)| {
+        let mut page = [0; PAGE_BYTES];
+        page[..bytes.len()].copy_from_slice(bytes);
+        file.write_all_at(&page, *at)
+    })
 }
 
 /// The same, unless the stamp vouches for the file.

@@ -7,18 +7,15 @@
 //! something else, such as a backup that was copied over it, or by a write of ours that
 //! failed, was torn or landed late. The stamp tells which: it is a file beside the memo that names
 //! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
-//! than the memo, or changes it too. No power loss may set it back, and `lease` sees to that.
+//! than the memo, or changes it too. No power loss may set it back, so each save syncs it.
 
-mod direct;
 mod file;
-mod lease;
 mod pace;
 mod stamp;
 mod times;
 mod word;
 
 pub use self::file::{MemoFile, Written};
-pub use self::lease::Lease;
 pub use self::pace::Pace;
 pub(super) use self::pace::probe;
 pub(super) use self::stamp::beside;

@@ -3,10 +3,10 @@
 //! ```text
 //! stamp: the save's time | when this line was written | the save's sequence
 //!        20 digits each, with spaces between; times are in microseconds
-//!        the name of its last word, on a second line
 //! ```
 //!
-//! An open stamp has `open` in place of the sequence, and vouches only with that word.
+//! Release 0.2.0 may have left it *open*: with `open` in place of the sequence, and the name of a
+//! [`Word`] on a second line. It then vouches only with that word.
 
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -57,26 +57,12 @@ fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
 }
 
 pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
-    write_stamp(memo, sequence, &format!("{sequence:020}"), turn)
-}
-
-/// Later saves may follow that one, and only the word will say so.
-pub(super) fn lease_stamp(
-    memo: &Path,
-    sequence: u64,
-    word: Name,
-    turn: &Turn,
-) -> std::io::Result<()> {
-    write_stamp(memo, sequence, &format!("{OPEN:20}\n{word:016x}"), turn)
-}
-
-fn write_stamp(memo: &Path, sequence: u64, rest: &str, turn: &Turn) -> std::io::Result<()> {
     let stamp =
         open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
     let (time, held) = (time_of(sequence), turn.lock());
     // A stall that has begun already is waited out here, so that the line does not land late.
     let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
-    let line = format!("{:020} {:020} {rest}\n", time.as_micros(), unix_time().as_micros());
+    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
     let written = stamp.write_all_at(line.as_bytes(), 0);
     let dated = stamp.set_modified(UNIX_EPOCH + time);
     drop(held);
@@ -90,7 +76,7 @@ pub(super) struct Stamp {
     /// That save's sequence. While the clock is behind, a thousand saves share one time. For an
     /// open stamp it is the word's, and without that, any save may have followed.
     pub(super) sequence: Option<u64>,
-    is_open: bool,
+    pub(super) is_open: bool,
     pub(super) word: Option<Word>,
     /// Its time, or the next save's if a fault came between its date and its line.
     dated: Duration,
@@ -120,11 +106,6 @@ impl Stamp {
         };
         let is_untouched = changed_at(&found) <= written + SLACK;
         Some(Stamp { saved, sequence, is_open, word, dated: written_at(&found)?, is_untouched })
-    }
-
-    /// A word is removed only once its stamp is durably closed.
-    pub(super) fn may_be_open(&self) -> bool {
-        self.is_open || self.word.is_some()
     }
 
     /// Whether it knows of no later save than the one with that sequence.

@@ -1,7 +1,7 @@
-//! While the stamp is open, its *word* names the last durable save. That is a small file in memory, so it
-//! costs no sync, never hangs, and outlasts the process. A power loss cannot set it back, but only take it away.
+//! What release 0.2.0 leaves in memory if it is killed while busy. This one only reads it, and removes it.
 //!
-//! It also keeps a *late memo*: one that is newer than any in the memo's file, which takes no write just then.
+//! The *word* of an open stamp names the last durable save. It may also have a *late memo*: one that is
+//! newer than any in the memo's file.
 //!
 //! ```text
 //! word: when this line was written, in microseconds | the save's sequence      20 digits each
@@ -9,7 +9,6 @@
 //! ```
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,11 +19,8 @@ use twinvol_memo_file::FILE_BYTES;
 use super::times::SLACK;
 use crate::disk::changed_at;
 use crate::system::service::RUNTIME_DIRECTORY;
-use crate::units::unix_time;
 
 const LINE_BYTES: usize = 42;
-/// Late memos take turns in these, so that a kill within one leaves the one before.
-const PLACES: [u64; 2] = [FILE_BYTES as u64, 2 * FILE_BYTES as u64];
 
 /// Random, and new for each word. The stamp has it.
 pub(super) type Name = u64;
@@ -36,40 +32,22 @@ enum Line {
 }
 
 pub(super) struct Word {
-    pub(super) name: Name,
     path: PathBuf,
     file: File,
 }
 
 impl Word {
-    pub(super) fn create() -> io::Result<Word> {
-        let mut name = [0; size_of::<Name>()];
-        rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
-        Word::open(Name::from_ne_bytes(name), OpenOptions::new().create_new(true).mode(0o600))
-    }
-
     /// Any user could have made a file of that name, so it must be root's or the stamp's `owner`'s.
     pub(super) fn find(name: Name, owner: u32) -> Option<Word> {
-        let word = Word::open(name, &mut OpenOptions::new()).ok()?;
-        [0, owner].contains(&word.file.metadata().ok()?.uid()).then_some(word)
-    }
-
-    fn open(name: Name, options: &mut OpenOptions) -> io::Result<Word> {
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-        options.read(true).write(true).custom_flags(flags);
-        let open_in = |directory| {
+        [RUNTIME_DIRECTORY, "/dev/shm"].into_iter().find_map(|directory| {
             let path = Path::new(directory).join(format!("twinvol-stamp-{name:016x}"));
+            let file = OpenOptions::new().read(true).custom_flags(flags).open(&path).ok()?;
             // On a disk, a power loss could leave an older line.
-            if rustix::fs::statfs(directory)?.f_type != nix::libc::TMPFS_MAGIC {
-                return Err(ErrorKind::Unsupported.into());
-            }
-            Ok(Word { name, file: options.open(&path)?, path })
-        };
-        open_in(RUNTIME_DIRECTORY).or_else(|_: io::Error| open_in("/dev/shm"))
-    }
-
-    pub(super) fn set(&self, sequence: u64) -> io::Result<()> {
-        self.write(Line::Save, [unix_time().as_micros().try_into().unwrap_or(0), sequence])
+            let is_in_memory = rustix::fs::fstatfs(&file).ok()?.f_type == nix::libc::TMPFS_MAGIC;
+            let is_ours = [0, owner].contains(&file.metadata().ok()?.uid());
+            (is_in_memory && is_ours).then_some(Word { path, file })
+        })
     }
 
     /// `None` if something else has changed the file, as a restore of the whole machine's files would.
@@ -77,16 +55,6 @@ impl Word {
         let [written, sequence] = self.read(Line::Save)?;
         let changed = changed_at(&self.file.metadata().ok()?);
         (changed <= Duration::from_micros(written) + SLACK).then_some(sequence)
-    }
-
-    /// An empty one is none. `sequence` is still that of the last durable save.
-    pub(super) fn set_late_memo(&self, memo: &[u8], sequence: u64) -> io::Result<()> {
-        // First, or the change would pass for another's.
-        self.set(sequence)?;
-        let is_taken = self.read(Line::LateMemo).is_some_and(|[place, _]| place == PLACES[0]);
-        let place = PLACES[usize::from(is_taken)];
-        self.file.write_all_at(memo, place)?;
-        self.write(Line::LateMemo, [place, memo.len() as u64])
     }
 
     pub(super) fn late_memo(&self) -> Option<Vec<u8>> {
@@ -98,11 +66,6 @@ impl Word {
 
     pub(super) fn remove(self) {
         let _it_is_gone_already = fs::remove_file(self.path);
-    }
-
-    fn write(&self, line: Line, [first, second]: [u64; 2]) -> io::Result<()> {
-        let text = format!("{first:020} {second:020}\n");
-        self.file.write_all_at(text.as_bytes(), (line as usize * LINE_BYTES) as u64)
     }
 
     fn read(&self, line: Line) -> Option<[u64; 2]> {

@@ -5,13 +5,9 @@ use crate::directory::MEMO_STAMP;
 
 impl MemoFile {
     fn put(&mut self, memo: &[u8]) -> Result<Written> {
-        self.put_as(SaveId(1), memo)
-    }
-
-    fn put_as(&mut self, id: SaveId, memo: &[u8]) -> Result<Written> {
         let last = Found::in_file(&fs::read(&self.path).unwrap_or_default()).slot();
         let mut saver = Saver::new(last);
-        saver.save(id, memo.to_vec().into());
+        saver.save(SaveId(1), memo.to_vec().into());
         self.write(&mut saver.begin_write().unwrap())
     }
 
@@ -81,7 +77,6 @@ fn a_write_that_leaves_only_its_time_is_no_restore_but_one_that_takes_a_save_bac
         file.save(memo).unwrap();
         (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap())
     });
-    file.lease.close().unwrap();
     std::thread::sleep(SLACK + SLACK / 10);
     let is_told = || {
         let is_overwritten = MemoFile::overwritten_at(path.clone()).is_some();
@@ -161,11 +156,11 @@ fn while_a_change_to_the_memo_or_its_stamp_is_stalled_none_to_the_other_begins()
     let path = directory.path().join("memo");
     let (mut file, _) = MemoFile::open(path.clone()).unwrap();
     file.save(b"first").unwrap();
-    let (unsynced, lease) = (file.put(b"second").unwrap(), file.lease());
+    let (unsynced, turn) = (file.put(b"second").unwrap(), file.turn.clone());
     let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
     let before = both();
     let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
-        let stalled = lease.turn.lock();
+        let stalled = turn.lock();
         scope.spawn(|| unsynced.sync().unwrap());
         let next = scope.spawn(|| file.put(b"third").unwrap());
         std::thread::sleep(SLACK);
@@ -208,45 +203,35 @@ fn a_save_that_failed_succeeds_once_the_directory_is_back() {
     assert_eq!(MemoFile::open(directory.join("memo")).unwrap().1.unwrap(), b"second");
 }
 
-/// Saves until the stamp has stayed open for one. Returns the sequences of the last two.
-fn burst(file: &mut MemoFile) -> [u64; 2] {
-    loop {
-        let (was_open, before) = (file.lease.may_be_open(), file.sequence);
-        file.save(b"durable").unwrap();
-        if was_open && file.lease.may_be_open() {
-            return [before - 1, file.sequence - 1];
+/// Leaves the stamp as a busy daemon of 0.2.0 does that is killed. Returns its word.
+fn leave_open(file: MemoFile, late_memo: &str) -> PathBuf {
+    let (sequence, now) = (file.sequence - 1, unix_time().as_micros());
+    let name = format!("{:016x}", sequence ^ u64::from(std::process::id()));
+    let word = PathBuf::from(format!("/dev/shm/twinvol-stamp-{name}"));
+    let lines = format!("{now:020} {sequence:020}\n{:020} {:020}\n", 84, late_memo.len());
+    fs::write(&word, lines + late_memo).unwrap();
+    let (stamp, saved) = (stamp_of(&file.path), time_of(sequence));
+    fs::write(&stamp, format!("{:020} {now:020} {:20}\n{name}\n", saved.as_micros(), "open"))
+        .unwrap();
+    File::open(stamp).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
+    word
+}
+
+#[test]
+fn a_start_takes_over_the_open_stamp_and_the_late_memo_of_an_older_release() {
+    for (late, newest) in [("", "saved"), ("late", "late")] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        file.save(b"saved").unwrap();
+        let word = leave_open(file, late);
+        std::thread::sleep(SLACK + SLACK / 10);
+        for _start in 0..2 {
+            fs::write(&path, fs::read(&path).unwrap()).unwrap();
+            assert_eq!(MemoFile::peek(path.clone()).unwrap(), newest.as_bytes());
+            let (file, found) = MemoFile::open(path.clone()).unwrap();
+            assert_eq!((file.touched_at, found.unwrap()), (None, newest.into()));
+            assert!(!word.exists() && !Stamp::beside(&path).unwrap().is_open);
         }
     }
-}
-
-#[test]
-fn an_open_stamp_vouches_only_for_the_last_save_and_only_with_its_word() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("memo");
-    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-    let (saves, stamp) = (burst(&mut file), || Stamp::beside(&path).unwrap());
-    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, true]);
-    stamp().word.unwrap().remove();
-    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, false]);
-    std::thread::sleep(SLACK / 2);
-    let _torn = file.put(b"after a lull").unwrap();
-    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, true]);
-}
-
-#[test]
-fn a_late_memo_counts_until_one_as_new_is_in_the_file_and_a_start_saves_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("memo");
-    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-    burst(&mut file);
-    for (late, written, newest) in [(3, 2, "late"), (4, 5, "written"), (7, 6, "late")] {
-        assert!(file.lease.keep_late(SaveId(late), b"late"));
-        file.put_as(SaveId(written), b"written").unwrap().sync().unwrap();
-        assert_eq!(MemoFile::peek(path.clone()).unwrap(), newest.as_bytes());
-        burst(&mut file);
-    }
-    file.lease.close().unwrap();
-    assert_eq!(MemoFile::open(path.clone()).unwrap().1.unwrap(), b"late");
-    assert!(!Stamp::beside(&path).unwrap().may_be_open());
-    assert_eq!(MemoFile::peek(path).unwrap(), b"late");
 }
