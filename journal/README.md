@@ -48,8 +48,8 @@ To see why the system is as it is, read [fetch-then-switch](fetch-then-switch.md
 
 ## The write path
 
-- [carried-commits](carried-commits.md): the memo carries a small commit, so a write waits for one sync.
-- [leased-stamp](leased-stamp.md): a burst of writes does not wait for the memo's stamp. The first attempt weakened a promise, and was taken out.
+- [carried-commits](carried-commits.md): the memo carries a small commit, so a lone write spares a sync.
+- [leased-stamp](leased-stamp.md): a burst of writes does not wait for the memo's stamp. Both attempts weakened a promise, and were taken out.
 - [durability](durability.md): one type says when a write may be answered.
 - [short-path](short-path.md): fewer threads wake for a write, polling is limited, and long writes are done in pieces.
 - [lone-write](lone-write.md): where one write's time goes, and what polling gains and costs.

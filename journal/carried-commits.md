@@ -1,5 +1,7 @@
 # A sale waits for the disk once
 
+Since [K1](bugs/K01-a-rollback-hides-the-last-sale.md), all this holds only for lone writes.
+
 ## The problem
 
 Each reply waited for the data's sync, then for the peer's, and then for the memo's and its stamp's. With one write in flight that took 10.8 times the bare disk's durable write (B), and 8 times when separated.

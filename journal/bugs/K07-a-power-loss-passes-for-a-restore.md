@@ -19,7 +19,7 @@ A start still reads what a killed daemon of 0.2.0 has left in memory, saves it, 
 
 ## Tests
 
-`a_late_write_or_a_chmod_as_the_power_fails_in_a_burst_is_no_restore` and `a_backup_of_the_same_burst_is_a_loss_even_after_a_reboot` fail without the fix. `a_start_takes_over_the_open_stamp` has the upgrade. The tests of the word and of the memo's ring went with those.
+`a_late_write_or_a_chmod_as_the_power_fails_in_a_burst_is_no_restore` fails without the fix. `a_start_takes_over_the_open_stamp` has the upgrade. The tests of the word and of the memo's ring went with those.
 
 ## Cost
 

@@ -1,7 +1,8 @@
-//! The memo's first tip. A reply does not wait for a save that has its write in the watermark, but
+//! The memo's first tip. A lone write's reply does not wait for a save that has it in the watermark, but
 //! only for one which says that this node's disk has *had* the write, or which carries its commit.
+//! After a crash it counts as acknowledged.
 //!
-//! After a crash, a lone write that it had counts as acknowledged. A mirrored one is *unsure*, since its
+//! Release 0.2.0 did that for mirrored writes too. One that its memo has left is *unsure*, since its
 //! reply also took the peer. A disk that lacks it is outdated, and the next meeting shows whether the
 //! peer has had it too. If not, nobody was told of it, and nothing is lost. But a peer that has been
 //! down may have been restored to just before it, so that is a possible loss.

@@ -2,11 +2,14 @@
 //!
 //! A save covers a commit that is durable, or one that it carries with all before it that are not. It
 //! only spares a wait. A write that no save covers waits for one that has it in the watermark.
+//!
+//! None covers a write in a feed. Its reply also says that the peer has it, and only the watermark can
+//! hold that against a peer whose whole machine has gone back.
 
 use std::collections::VecDeque;
 
-use twinvol_history::WriteNumber;
-use twinvol_memo::{Had, Sealed};
+use twinvol_history::{Tip, WriteNumber};
+use twinvol_memo::Sealed;
 use twinvol_store::Ticket;
 
 use crate::api::SaveId;
@@ -15,18 +18,15 @@ use crate::api::SaveId;
 #[derive(Clone, Copy)]
 pub(crate) enum Logged {
     Lone(WriteNumber),
-    /// In a level pair.
-    Mirrored(WriteNumber),
-    /// Before the switch. The peer's memo could not show that it has had this one, so no save covers it.
     Fed,
 }
 
 #[derive(Default)]
 pub(super) struct Covering {
     /// The writes of the durable commits.
-    had: Had,
+    had: Tip,
     /// Those of each later one.
-    pending: VecDeque<(Ticket, Had)>,
+    pending: VecDeque<(Ticket, Tip)>,
     /// From the first commit that is not durable on, without a gap.
     carried: VecDeque<(Ticket, Sealed)>,
     /// Each is the first that covers all commits through its own.
@@ -41,12 +41,11 @@ impl Covering {
             return;
         }
         if self.pending.back().is_none_or(|(last, _)| *last < commit) {
-            self.pending.push_back((commit, Had::default()));
+            self.pending.push_back((commit, Tip::default()));
         }
         let (_, had) = self.pending.back_mut().expect("it was just seen");
         match write {
-            Logged::Lone(write) => had.lone.add(write),
-            Logged::Mirrored(write) => had.mirrored.add(write),
+            Logged::Lone(write) => had.add(write),
             Logged::Fed => _ = self.forget(commit),
         }
     }
@@ -82,26 +81,21 @@ impl Covering {
         save: SaveId,
         durable: Ticket,
         is_over: impl Fn(SaveId) -> bool,
-    ) -> Had {
+    ) -> Tip {
         let through = self.carried.back().map_or(durable, |(last, _)| *last);
         let (mut had, mut last) = (self.had.clone(), None);
         for (commit, writes) in self.pending.iter().take_while(|(it, _)| *it <= through) {
-            had.add(writes);
+            had = had.union(writes);
             last = Some(*commit);
         }
         while let Some((_, writes)) = self.pending.pop_front_if(|(it, _)| *it <= durable) {
-            self.had.add(&writes);
+            self.had = self.had.union(&writes);
         }
         self.saves.extend(last.filter(|&it| self.save_for(it).is_none()).map(|it| (it, save)));
         while self.saves.get(1).is_some_and(|&(_, save)| is_over(save)) {
             self.saves.pop_front();
         }
         had
-    }
-
-    /// A lone write that a save covers is as good as in its watermark, and a mirrored one is not.
-    pub(super) fn has_mirrored(&self) -> bool {
-        self.pending.iter().map(|(_, it)| it).chain([&self.had]).any(|it| !it.mirrored.is_empty())
     }
 
     pub(super) fn save_for(&self, commit: Ticket) -> Option<SaveId> {

@@ -10,11 +10,9 @@
 //!
 //! | The save | It begins | For |
 //! |---|---|---|
-//! | Carries the commit, which a start can put back | Beside the commit | Small commits of a node that is alone or level |
-//! | Says that this disk has had the write | Once the commit is durable here | Their other commits |
-//! | Has the write in its watermark | After step 1 | A commit with a note of the memo, and a feed before its switch |
-//!
-//! After the first two, the watermark trails: it goes with the next save, or after 20 ms.
+//! | Carries the commit, which a start can put back | Beside the commit | Small commits of a node that is alone |
+//! | Says that this disk has had the write | Once the commit is durable here | Its other commits |
+//! | Has the write in its watermark | After step 1 | A commit with a note of the memo, and every write in a feed |
 //!
 //! If the memo's disk fails or hangs, writes to the data disk go on without it, with an alarm. Writes
 //! through the peer wait or fail, since nothing else would remember them.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_memo::{Cargo, Sealed};
+use twinvol_memo::{Cargo, Had, Sealed};
 use twinvol_store::{BLOCK_BYTES, Ticket};
 
 use super::covering::{Covering, Logged};
@@ -17,9 +17,7 @@ use super::thrift::Thrift;
 use crate::api::SaveId;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// So long may the watermark wait for a save that comes anyway.
-const WATERMARK_TRAILS: Duration = Duration::from_millis(20);
-/// The same for all of a [trailing memo](crate::Config::trailing_memo).
+/// So long may a [trailing memo](crate::Config::trailing_memo) wait for a save that comes anyway.
 const MEMO_TRAILS: Duration = Duration::from_millis(100);
 /// A note and its commits must fit in a slot of the driver's file, of 64 KiB, with all else in the copy.
 const MOST_BYTES: usize = 56 << 10;
@@ -158,14 +156,20 @@ impl Saving {
     }
 
     /// The save that the writes of this commit must wait for, once they have been named.
-    pub(crate) fn save_for(&mut self, commit: Ticket, now: Duration, memo_trails: bool) -> SaveId {
-        let (save, delay) = match memo_trails {
-            true => (self.awaited_save(), MEMO_TRAILS),
-            false => (self.covering.save_for(commit), WATERMARK_TRAILS),
+    pub(crate) fn save_for(
+        &mut self,
+        commit: Option<Ticket>,
+        now: Duration,
+        memo_trails: bool,
+    ) -> SaveId {
+        let save = if memo_trails {
+            self.awaited_save()
+        } else {
+            commit.and_then(|it| self.covering.save_for(it))
         };
         let Some(save) = save else { return self.ask_for_save() };
-        if memo_trails || self.covering.has_mirrored() {
-            self.trails_until.get_or_insert(now + delay);
+        if memo_trails {
+            self.trails_until.get_or_insert(now + MEMO_TRAILS);
         }
         save
     }
@@ -209,14 +213,14 @@ impl Saving {
             self.awaited_save = save;
         }
         self.trails_until = None;
-        let had = self.covering.hand_over(save, durable, |it| self.saves.need_not_wait_for(it));
+        let lone = self.covering.hand_over(save, durable, |it| self.saves.need_not_wait_for(it));
         let size = |sealed: &[Sealed]| sealed.iter().map(Sealed::size).sum::<usize>();
         let carried = Vec::from_iter(self.covering.carried().cloned());
         let fits = note.bytes.len() + size(&self.stranded) <= MOST_BYTES;
         let stranded = if fits { self.stranded.clone() } else { Vec::new() };
         let written = |more: usize| (note.bytes.len() + more).next_multiple_of(BLOCK_BYTES);
         self.thrift.spend(size(&carried).max(written(size(&carried)) - written(0)));
-        let cargo = Cargo { had, carried, stranded };
+        let cargo = Cargo { had: Had { lone, ..Had::default() }, carried, stranded };
         Some(Save { id: save, note: note.bytes.clone(), later: note.later.clone(), cargo })
     }
 

@@ -13,9 +13,8 @@ use crate::versions::Versions;
 
 #[derive(Default)]
 pub(super) struct Syncing {
-    /// The place as of each commit that is not durable yet, and of each other that the peer's disk may lack.
+    /// The place as of each commit that is not durable yet.
     commits: VecDeque<(Ticket, FeedPlace)>,
-    only_here: VecDeque<(Ticket, FeedPlace)>,
     durable: FeedPlace,
     /// The place as of each save of the memo that is under way, and the last of them.
     saves: VecDeque<(SaveId, FeedPlace)>,
@@ -31,8 +30,7 @@ impl Syncing {
     /// The place that has become durable since the last call, if any.
     pub(super) fn take_durable(&mut self, versions: &Versions) -> Option<FeedPlace> {
         let is_durable = |(ticket, _): &mut (Ticket, FeedPlace)| versions.is_durable(*ticket);
-        let durable = std::iter::from_fn(|| self.commits.pop_front_if(is_durable));
-        let (_, place) = durable.inspect(|&it| self.only_here.push_back(it)).last()?;
+        let (_, place) = std::iter::from_fn(|| self.commits.pop_front_if(is_durable)).last()?;
         self.durable = place;
         Some(place)
     }
@@ -45,11 +43,9 @@ impl Syncing {
         on_peer: OnPeer,
     ) -> Option<FeedPlace> {
         let on_both = self.durable.min(on_peer.durable);
-        while on_both > self.noting {
-            while self.only_here.pop_front_if(|(_, place)| *place <= self.noting).is_some() {}
-            let &(commit, place) = self.only_here.front().expect("some commit has that write");
-            self.noting = place.min(on_both);
-            self.saves.push_back((versions.save_for(commit), self.noting));
+        if on_both > self.noting {
+            self.noting = on_both;
+            self.saves.push_back((versions.save_for(None), on_both));
         }
         let is_saved =
             |(save, _): &mut (SaveId, FeedPlace)| versions.durability().may_confirm(*save);

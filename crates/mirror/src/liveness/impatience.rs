@@ -48,6 +48,7 @@ pub(crate) struct Impatience {
     was_waiting: bool,
     was_running_out: bool,
     looked_at: Duration,
+    answered_at: Duration,
     received_bytes: u64,
     /// Until then, a new link's first deliveries do not make up for the loss of the last.
     is_broken_until: Duration,
@@ -247,8 +248,13 @@ impl Impatience {
         debts.peer = after(debts.peer, was_waiting, elapsed, paid).min(age);
         let elapsed = if is_unheard { elapsed / UNHEARD_PART } else { elapsed };
         let fair_delay = self.limits.link.max(self.commits.longest * PEERS_HICCUP);
-        let earned =
-            if writes.answered > 0 { fair_delay.mul_f64(rounds(writes)) } else { Duration::ZERO };
+        let mut earned = Duration::ZERO;
+        if writes.answered > 0 {
+            let since_answer = now.saturating_sub(std::mem::replace(&mut self.answered_at, now));
+            // The last of a slow round would pass for a round of its own, and pay for the others.
+            let most = if writes.took > fair_delay { since_answer } else { Duration::MAX };
+            earned = fair_delay.mul_f64(rounds(writes)).min(most);
+        }
         debts.peer_in_all = after(debts.peer_in_all, was_waiting, elapsed, paid + earned);
     }
 

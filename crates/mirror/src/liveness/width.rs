@@ -24,8 +24,11 @@ const MOST_SPANS: f64 = 2.0;
 pub(super) const WIDE_BYTES: u64 = 400_000;
 /// The writes are held up if they wait for this part of a span more than they should.
 const HELD_UP_PART: u32 = 3;
-/// A probe has this part of what went its way in the span.
+/// A probe stands for this part of what went its way in the span.
 const BALLAST_PART: u32 = 4;
+/// It has only so much of that. A link that pauses after a message, and not before, may owe the time
+/// of three at once, and that must stay under its timeout.
+const SENT_PERCENT: u64 = 80;
 /// One crosses while the last is being answered. More could keep a narrow link silent for its timeout.
 const PROBES_AT_ONCE: usize = 2;
 /// A link with room for this many in a span has room for three times its load, and is not the cause.
@@ -161,8 +164,11 @@ impl Width {
             self.judge(out, &span);
         }
         if let Some(trial) = &self.trial {
-            let (at_once, bytes) =
-                if trial.knows_distance { (PROBES_AT_ONCE, trial.ballast_bytes) } else { (1, 0) };
+            let (at_once, bytes) = if trial.knows_distance {
+                (PROBES_AT_ONCE, trial.ballast_bytes * SENT_PERCENT / 100)
+            } else {
+                (1, 0)
+            };
             let (bytes_out, bytes_back) = if trial.is_inward { (0, bytes) } else { (bytes, 0) };
             while self.probes.len() < at_once {
                 out.send(

@@ -55,7 +55,8 @@ impl Versions {
     }
 
     /// The save that a reply must wait for, to a write of this commit that is acknowledged in this turn.
-    pub(crate) fn save_for(&mut self, commit: Ticket) -> SaveId {
+    /// That of a write in a feed makes no difference.
+    pub(crate) fn save_for(&mut self, commit: Option<Ticket>) -> SaveId {
         self.saving.save_for(commit, self.now, self.config.trailing_memo)
     }
 

@@ -50,7 +50,7 @@ impl Writes {
             done.write_number.inspect(|&write_number| versions.acknowledge(write_number));
             // No save covers a write that has no number.
             let commit = done.write_number.map(|_| done.wait.commit()).unwrap_or_default();
-            let save = done.write.is_some().then(|| versions.save_for(commit));
+            let save = done.write.is_some().then(|| versions.save_for(Some(commit)));
             done.wait.await_save(save.unwrap_or_default());
         }
         let first = self.applied.partition_point(|it| it.wait.is_confirmed());
