@@ -25,10 +25,11 @@ No save covers a write in a feed. Each node confirms it only once its watermark 
 
 A node of 0.2.0 keeps its own gap until it is upgraded.
 
-The new timing made three other tests fail, each for an older flaw:
+The new timing made four other tests fail, each for an older flaw:
 
 - A trial of the link's width could silence it for three probes' time, 750 ms. Probes are now a fifth smaller.
 - The last answer of a slow round earned a whole round's fair delay, so a limping peer cost the only writer 344 ms. It now earns at most the time since the answer before.
+- The only writer left a slow peer while its own disk was failing reads (N234). It now stays for `peer_patience` after such an error.
 - The simulated driver never tried a save that came while another was failing. The real one does.
 
 ## Test
@@ -38,3 +39,5 @@ The new timing made three other tests fail, each for an older flaw:
 ## Cost
 
 A mirrored write waits for the memo after both data disks: 1,574 µs against 1,160 when that was last measured. A data disk that goes back by one mirrored sale is outdated until it meets its peer, where the memo used to mend it.
+
+A database's traffic of 15,000 writes/s is still carried. On tmpfs and a crowded machine, 8 s of it took at most 8.05 s in three runs, and 8.06 s before.

@@ -77,6 +77,7 @@ impl Node {
         let Some(cause) = cause else { return false };
         let store = self.parts.versions.store();
         let disk_may_fail = store.failure().is_some()
+            || store.read_failed_at().is_some_and(|at| now < at + periods.for_peer())
             || store.stalled_for(now) > periods.for_link()
             || self.memory.disk_probe.is_some_and(|it| !self.has_committed(it));
         if now < self.grant.until || disk_may_fail {

@@ -73,6 +73,7 @@ pub(crate) struct Io {
     outstanding: BTreeMap<OpId, Outstanding>,
     pub(crate) ready: Vec<(OpId, Op)>,
     gathers: BTreeMap<u64, (Reader, Gather)>,
+    pub(crate) read_failed_at: Option<Duration>,
     /// For each file, how many operations are syncing it, and those that wait for their turn.
     syncing: [(usize, VecDeque<Order>); File::ALL.len()],
     /// Each until the time of its next attempt.
@@ -148,6 +149,9 @@ impl Io {
     pub(crate) fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) -> Option<Done> {
         match self.outstanding.remove(&id).expect("the driver completes each operation once") {
             Outstanding::Read(id, span) => {
+                if outcome.is_err() {
+                    self.read_failed_at = Some(now);
+                }
                 let (_, gather) = self.gathers.get_mut(&id).expect("it has a span left");
                 if let Some(span) = gather.take(span, outcome) {
                     let op = gather.op(&span);

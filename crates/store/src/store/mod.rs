@@ -334,6 +334,11 @@ impl Store {
         self.failure.as_ref()
     }
 
+    /// When the disk last gave an error for a read.
+    pub fn read_failed_at(&self) -> Option<Duration> {
+        self.io.read_failed_at
+    }
+
     /// For how long the disk has had work and completed none of it.
     pub fn stalled_for(&self, now: Duration) -> Duration {
         now.saturating_sub(
