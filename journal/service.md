@@ -94,5 +94,4 @@ The mount then became a service, that moved twice, and `apt remove` on the selle
 
 ## Left open
 
-A seller that wakes in a cut does not ask whether the address has been taken meanwhile, so both sell until the link returns. One whose clock stood still with it does not know of its outage.
-A fence that has begun is not called off if the link returns.
+A seller whose clock stood still with it does not know of its outage. In a cut it only raises an alarm when it finds its address taken.

@@ -1,7 +1,7 @@
 # T27: A failed stop disarms the standby (N475)
 
 Status: fixed
-Found by: an independent test of fresh schedules.
+Found by: an independent test of fresh schedules, in seed 950000650.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ The standby did not take over.
 
 ## Cause
 
-The wish was saved before the peer had confirmed it.
+The wish was saved before the peer had confirmed it, and only a node that lived took it back.
 
 ## Fix
 
@@ -17,4 +17,8 @@ A node that is up withdraws a stopped wish.
 
 ## Test
 
-Seed 950000650 `--service`, which `make test` does not run yet.
+`a_stop_whose_node_dies_before_it_is_confirmed`. The judge now objects to a node that says `stopped` beside a linked seller.
+
+## Cost
+
+None.

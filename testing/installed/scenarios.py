@@ -6,7 +6,7 @@ from signal import SIGCONT, SIGSTOP
 
 from depot import DATABASE, SET
 from guests import cut, until
-from till import Till
+from till import ADDRESS, Till
 
 SCENARIOS = {}
 RUNNER = "twinvol-service@depot"
@@ -42,6 +42,7 @@ def bad_input(depot):
         (f"{plain} /srv/depot --mkdir --format ext4 --start ssh", "ssh.service is running"),
         (f"{plain} /srv/depot --mkdir --format ext4 --address 192.0.2.254/24", "another machine has the address"),
         (f"{plain} /srv/depot --mkdir --format ext4 --address 192.0.2.1/24", "is this machine's own"),
+        (f"{plain} /srv/depot --mkdir --format ext4 --start ssh.socket", "neither a service nor a target"),
         (f"{plain} /srv/depot --mkdir", "the volume has no file system; add"),
         (
             f"""udevadm settle; rmmod nbd; echo 'install nbd /bin/false' >/etc/modprobe.d/no.conf
@@ -87,6 +88,89 @@ def busy_mount(depot, seller, standby):
     refused(seller, "twinvol service stop depot", "/srv/depot is in use by sleep (pid")
     seller.run("systemctl stop idle")
     assert depot.settle()[0] is seller and depot.till.connections == connections
+
+
+@scenario
+def bound_elsewhere(depot, seller, standby):
+    """A move is refused. A restart keeps the other mount alive, and the runner's end loses no closed file."""
+    move = f"twinvol service move depot {standby.name}"
+    seller.run("mkdir -p /srv/depot/logs /export")
+    for folder in ("/srv/depot/logs", "/srv/depot"):
+        seller.run(f"systemd-run -q -u idle -p Type=exec -p BindReadOnlyPaths={folder}:/export sleep 999")
+        refused(seller, move, "the mount /export of sleep (pid")
+        seller.run("systemctl stop idle")
+        assert depot.settle()[0] is seller
+    seller.run("mount --bind /srv/depot/logs /export")
+    refused(seller, move, "the mount /export")
+    failures = len(depot.audited(seller, "fail"))
+    seller.run(f"for i in $(seq 25); do seq $i 999 >/export/$i; done; systemctl kill -s KILL {DATABASE}")
+    until("it has failed", lambda: depot.audited(seller, "fail")[failures:])
+    assert depot.settle()[0] is seller
+    seller.run(f"for i in $(seq 26 50); do seq $i 999 >/export/$i; done; systemctl stop {RUNNER}")
+    refused(seller, "echo late >/export/late", "Input/output error")
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    standby.run("for i in $(seq 50); do seq $i 999 | cmp - /srv/depot/logs/$i; done")
+    seller.run(f"umount /export; systemctl start {RUNNER}")
+
+
+@scenario
+def bare_mount_point(depot, seller, standby):
+    """Nothing can write there, and no socket that would start a writer is taken."""
+    refused(standby, "touch /srv/depot/sale", "Operation not permitted")
+    standby.run(r"""cd /run/systemd/system; printf '[Service]\nExecStart=sleep 999\n' >till.service
+        printf '[Unit]\nPartOf=till.service\n[Socket]\nListenStream=7000\n' >till.socket
+        systemctl daemon-reload; systemctl start till.socket""")
+    for unit in ("till.socket", "till"):
+        refused(standby, f"{SET} --start {unit}", "till.socket is neither a service nor a target")
+    # As 0.2.0 has left it.
+    guard = "/etc/systemd/system/till.socket.d/twinvol-service-depot.conf"
+    said = standby.run(f"""chattr -i /srv/depot; sed -i 's/"postgresql.service"/&, "till.socket"/' /etc/twinvol/depot.json
+        install -D /etc/systemd/system/postgresql.service.d/twinvol-service-depot.conf {guard}; dpkg -i /root/twinvol.deb""")
+    assert "till.socket cannot be started" in said and "After=" not in standby.run(f"cat {guard}")
+    until("it warns", lambda: "SERVICE_UNSAFE" in depot.alarms(standby))
+    refused(standby, "touch /srv/depot/sale", "Operation not permitted")
+    standby.run("systemctl stop till.socket; twinvol service unset depot; rmdir /srv/depot")
+    standby.run(f"{SET}; sync")
+    refused(standby, "touch /srv/depot/sale", "Operation not permitted")
+
+
+@scenario
+def systemd_reexec(depot, seller, standby):
+    connections = depot.till.connections
+    for attempt in range(6):
+        seller.run(f"systemctl daemon-reexec; sleep 1.{attempt}")
+    assert depot.settle()[0] is seller and depot.till.connections == connections
+
+
+@scenario
+def crash_loop(depot, seller, standby):
+    """At a pace that systemd's own limit never ends."""
+    drop_in, program = f"/etc/systemd/system/{DATABASE}.service.d/restart.conf", "/usr/lib/postgresql/15/bin/postgres"
+    seller.run(rf"""printf '[Service]\nRestart=on-failure\nRestartSec=5\n' >{drop_in}; systemctl daemon-reload
+        chmod -x {program}; systemctl kill -s KILL {DATABASE}""")
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    seller.run(f"chmod +x {program}; rm {drop_in}; sync; systemctl daemon-reload; twinvol service move depot {seller.name}")
+
+
+@scenario
+def halt_in_a_start(depot, seller, standby):
+    """A move that hangs is critical. Neither a move back nor a stop waits for the unit."""
+    standby.run(rf"""printf '[Service]\nType=oneshot\nExecStart=sleep 999\n' >/run/systemd/system/slow.service
+        systemctl daemon-reload; {SET} --start slow""")
+
+    def move_in_vain():
+        depot.settle()
+        standby.run(f"systemd-run -q --collect twinvol service move depot {standby.name}")
+        until("it is starting", lambda: standby.run("systemctl show -P ActiveState slow") == "activating")
+
+    move_in_vain()
+    until("health is critical", lambda: "NOT_SERVING" in depot.alarms(standby))
+    standby.run(f"twinvol service move depot {seller.name}; journalctl | grep 'a later command has taken the place'")
+    move_in_vain()
+    standby.run(f"timeout 60 systemctl stop {RUNNER}; ! mountpoint -q /srv/depot && ! pgrep -x postgres")
+    until("it has moved back", lambda: depot.service(seller) == "serving")
+    depot.await_state("connected")
+    standby.run(f"{SET}; sync")
 
 
 @scenario
@@ -297,8 +381,60 @@ def frozen_seller(depot, seller, standby):
 
 
 @scenario
+def frozen_in_a_cut(depot, seller, standby):
+    """It wakes after the takeover, and hears only the address."""
+    stops = len(depot.audited(seller, "stop"))
+    seller.process.send_signal(SIGSTOP)
+    cut("fibre")
+    depot.await_sales()
+    depot.till.close()
+    seller.process.send_signal(SIGCONT)
+    stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
+    assert "has taken the address" in stop[0]["reason"], stop
+    cut("fibre", False)
+    depot.await_state("diverged")
+    standby.run(f"twinvol resolve depot --winner {standby.name} --yes")
+    depot.await_state("connected")
+    for copy in depot.status(seller)["copies"]:
+        seller.run(f"twinvol release depot {copy['id']} --yes")
+    earlier, depot.till = depot.till, Till()
+    depot.till.sales[:0] = earlier.sales
+
+
+@scenario
+def unreachable(depot, seller, standby):
+    """Another machine takes the address. Then the seller's card loses its link."""
+    starts = depot.audited(seller, "start")
+
+    def await_alarm(is_raised):
+        until("both say so", lambda: all(("SERVICE_UNREACHABLE" in it) == is_raised for it in depot.on_both(depot.alarms)))
+
+    standby.run(f"ip address add {ADDRESS}/24 dev eth2")
+    await_alarm(True)
+    refused(seller, f"twinvol service move depot {standby.name}", "another machine has the address")
+    standby.run(f"ip address del {ADDRESS}/24 dev eth2")
+    await_alarm(False)
+    seller.run("ip link set eth2 down")
+    await_alarm(True)
+    seller.run("ip link set eth2 up")
+    await_alarm(False)
+    assert depot.audited(seller, "start") == starts
+
+
+@scenario
+def labelled_address(depot, seller, standby):
+    own = f"192.0.2.{standby.number}/24 dev eth2"
+    standby.run(f"systemctl stop systemd-networkd.socket systemd-networkd; ip address del {own}; ip address add {own} label eth2:1")
+    seller.pull_plug()
+    depot.await_sales()
+    standby.run("systemctl start systemd-networkd")
+    seller.power_on()
+    seller.await_boot()
+
+
+@scenario
 def fence(depot, seller, standby):
-    standby.run(f"{SET} --fence 'test -e /run/switched-off'")
+    standby.run(f"{SET} --fence 'sleep 999 & test -e /run/switched-off'")
     failures = len(depot.audited(standby, "fail"))
     seller.pull_plug()
     until("the fence has failed", lambda: depot.audited(standby, "fail")[failures:], 25)

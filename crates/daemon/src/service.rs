@@ -10,7 +10,7 @@ use twinvol_host::system::apart::Apart;
 use twinvol_host::system::on_call::OnCall;
 use twinvol_mirror::{Asker, Node};
 use twinvol_service::runner::{Brief, Report};
-use twinvol_service::{Ask, Record, Service, Status};
+use twinvol_service::{Ask, Record, Refusal, Service, Status};
 
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
@@ -64,7 +64,10 @@ impl ServiceDriver {
                 self.runners.push(answer);
             }
             ServiceCall::Ask(ask, asker, answer) => match self.service.ask(ask, *asker) {
-                Ok(()) => self.operator = Some(answer),
+                Ok(()) => {
+                    let earlier = self.operator.replace(answer);
+                    earlier.map(|it| it.send(Err(Refusal::Replaced.into())));
+                }
                 Err(refusal) => drop(answer.send(Err(refusal.into()))),
             },
         }

@@ -69,7 +69,11 @@ impl fmt::Display for Address {
 }
 
 fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
-    let ip = |it: InterfaceAddress| Some((it.interface_name, it.address?.as_sockaddr_in()?.ip()));
+    let ip = |it: InterfaceAddress| {
+        // An address with a label, such as eth0:1, is listed under that.
+        let interface = it.interface_name.split(':').next()?.to_owned();
+        Some((interface, it.address?.as_sockaddr_in()?.ip()))
+    };
     getifaddrs().into_iter().flatten().filter_map(ip)
 }
 
@@ -87,16 +91,29 @@ impl Address {
         })
     }
 
+    pub(crate) fn check_label(self) -> Result<()> {
+        let Ok(label) = self.interface() else { return Ok(()) };
+        ensure!(
+            if_nametoindex(label.as_str()).is_ok(),
+            "an address has the label {label}, which does not name its interface; use one like eth0:1"
+        );
+        Ok(())
+    }
+
     pub(crate) fn probe(self) -> Probe {
         let ask = || {
             let (mut socket, question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
+            // Another card of this machine's may be on the same network, and answer for it.
+            let own =
+                Vec::from_iter(getifaddrs()?.filter_map(|it| it.address?.as_link_addr()?.addr()));
             socket.set_read_timeout(Some(ANSWER_TIME))?;
             for _ in 0..QUESTIONS {
                 socket.send(&question)?;
                 let (asked, mut frame) = (Instant::now(), [0; FRAME_BYTES]);
                 while asked.elapsed() < ANSWER_TIME {
                     let is_whole = socket.read(&mut frame).is_ok_and(|bytes| bytes == FRAME_BYTES);
-                    if is_whole && frame[12..20] == ARP && frame[28..32] == self.ip.octets() {
+                    let is_foreign = is_whole && !own.iter().any(|it| frame[22..28] == *it);
+                    if is_foreign && frame[12..20] == ARP && frame[28..32] == self.ip.octets() {
                         return Ok(Probe::Answers);
                     }
                 }
@@ -107,8 +124,14 @@ impl Address {
     }
 
     /// For [`Self::hold`], which then need not wait for answers that will not come.
-    pub(crate) fn probe_ahead(self) -> JoinHandle<Option<Silence>> {
-        thread::spawn(move || (self.probe() == Probe::Silent).then(|| Silence(Instant::now())))
+    pub(crate) fn probe_ahead(self) -> JoinHandle<Result<Option<Silence>>> {
+        thread::spawn(move || self.check_free())
+    }
+
+    fn check_free(self) -> Result<Option<Silence>> {
+        let probe = self.probe();
+        ensure!(probe != Probe::Answers, "another machine has the address {}", self.ip);
+        Ok((probe == Probe::Silent).then(|| Silence(Instant::now())))
     }
 
     /// Takes it, unless this machine has it, and tells the network where it is. A network manager may
@@ -116,12 +139,9 @@ impl Address {
     pub(crate) fn hold(self, silence: Option<Silence>) -> Result<()> {
         if !self.is_ours() {
             let interface = self.interface()?;
-            let is_free = silence.is_some_and(|Silence(at)| at.elapsed() < SILENCE_HOLDS);
-            ensure!(
-                is_free || self.probe() != Probe::Answers,
-                "another machine has the address {}",
-                self.ip
-            );
+            if silence.is_none_or(|Silence(at)| at.elapsed() >= SILENCE_HOLDS) {
+                self.check_free()?;
+            }
             self.change(Rtm::Newaddr, NlmF::CREATE, &interface)
                 .with_context(|| format!("cannot give {interface} the address {self}"))?;
         }

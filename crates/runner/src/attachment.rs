@@ -4,15 +4,18 @@
 //! process of its own, which makes all of its connections and no others. It prints a line at each change.
 
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::Denial;
 use twinvol_nbd_client::{Client, Error, Stream};
@@ -155,9 +158,30 @@ fn has_ended(socket: &UnixStream, within: Option<&Timespec>) -> bool {
 
 /// The socket has no timeout, since the kernel would inherit that.
 fn open(source: &Source) -> Result<(UnixStream, Client), Error> {
-    let socket = UnixStream::connect(&source.socket)?;
+    let socket = connect(&source.socket)?;
     let client = Client::over(Stream::Unix(socket.try_clone()?), &source.export)?;
     Ok((socket, client))
+}
+
+/// Follows only those links that lie in directories of root's all the way. By any other, the daemon's user
+/// could lead root to a server that it cannot reach itself.
+fn connect(socket: &Path) -> io::Result<UnixStream> {
+    let (mut path, mut is_roots) = (PathBuf::new(), true);
+    for part in socket.components() {
+        path.push(part);
+        if is_roots && path.symlink_metadata()?.uid() == 0 {
+            path = path.canonicalize()?;
+        }
+        is_roots &= path.symlink_metadata()?.uid() == 0;
+    }
+    let how = OFlags::PATH | OFlags::CLOEXEC;
+    let found = rustix::fs::openat2(CWD, &path, how, Mode::empty(), ResolveFlags::NO_SYMLINKS);
+    if found.as_ref().err() == Some(&rustix::io::Errno::LOOP) {
+        let socket = socket.display();
+        return Err(io::Error::other(format!("{socket} leads through a link that is not root's")));
+    }
+    let found = found?;
+    UnixStream::connect(format!("/proc/self/fd/{}", found.as_raw_fd()))
 }
 
 /// Waits for as long as it takes, unless the node says that the device's cache is stale.
@@ -180,4 +204,23 @@ fn explain(error: Error) -> anyhow::Error {
         error => error.into(),
     }
     .context("cannot open the volume")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{chown, symlink};
+    use std::os::unix::net::UnixListener;
+
+    use super::*;
+
+    #[test]
+    fn a_link_in_another_users_directory_is_not_followed() {
+        let scratch = tempfile::TempDir::new().unwrap();
+        let [socket, link] = ["socket", "link"].map(|it| scratch.path().join(it));
+        let _server = UnixListener::bind(&socket).unwrap();
+        symlink(&socket, &link).unwrap();
+        chown(scratch.path(), Some(1), None).unwrap();
+        connect(&socket).unwrap();
+        assert!(connect(&link).unwrap_err().to_string().contains("not root's"));
+    }
 }

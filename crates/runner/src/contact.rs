@@ -8,23 +8,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use twinvol_service::runner::{Brief, DAEMON_PATIENCE, Probe, Report, Stage, Task};
+use twinvol_service::runner::{Brief, DAEMON_PATIENCE, Departure, Probe, Report, Stage, Task};
 
-use crate::growth;
 use crate::settings::Settings;
 use crate::worker::{self, Board, Job, Worker, go_on};
+use crate::{growth, install};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// How long a runner that leaves keeps its daemon up for the peer to start.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(5);
+/// Of a seller, which asks whether another machine has its address too.
+const SELLERS_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A halt waits this long for a daemon that may only be restarting, to write out what is cached.
+const HALT_PATIENCE: Duration = Duration::from_secs(10);
 
 struct Contact {
     worker: Worker,
     jobs: Sender<Job>,
     taken: u64,
-    /// The last job was a stop that must not wait for the daemon.
-    is_halting: bool,
+    hazard: Option<String>,
     probed: Option<(Probe, Instant)>,
     heard_at: Instant,
     /// What the device has been given, since it was last attached.
@@ -39,11 +40,12 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
     }
     let has_died = worker::clear_leftovers(&settings.name)?;
     let mut contact = Contact::start(settings, has_died.then(|| "its runner had died".into()));
-    let (mut was_heard, mut left_at) = (true, None);
+    let (mut was_heard, mut departure) = (true, None);
     loop {
         if must_end.swap(false, Ordering::Relaxed) {
             contact.worker.board().is_leaving = true;
             contact.give(Job::Retire);
+            departure.get_or_insert((Instant::now(), Departure::default()));
         }
         if must_reload.swap(false, Ordering::Relaxed) {
             go_on(contact.reload());
@@ -58,11 +60,10 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
             contact.heard_at = Instant::now();
         }
         let brief = brief.unwrap_or_default();
-        if report.is_leaving && report.stage == Stage::Idle {
-            let waited = left_at.get_or_insert_with(Instant::now).elapsed();
-            if !brief.is_handing_over || waited >= HANDOVER_LIMIT {
-                return Ok(());
-            }
+        if let Some((began, departure)) = &mut departure
+            && departure.is_due(began.elapsed(), &report, &brief)
+        {
+            return Ok(());
         }
         contact.follow(brief);
         thread::park_timeout(REPORT_INTERVAL);
@@ -71,13 +72,17 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
 
 impl Contact {
     fn start(settings: Settings, trouble: Option<String>) -> Contact {
+        let hazard = find_hazard(&settings);
         let board = Board {
             settings,
             stage: Stage::Idle,
             jobs: 0,
             trouble,
             is_leaving: false,
+            is_halting: false,
             running: None,
+            has_mounted: true,
+            kept: None,
         };
         let (worker, (jobs, given)) = (Worker(Arc::new(Mutex::new(board))), mpsc::channel());
         let (theirs, contact) = (worker.clone(), thread::current());
@@ -86,7 +91,7 @@ impl Contact {
             worker,
             jobs,
             taken: 0,
-            is_halting: false,
+            hazard,
             probed: None,
             heard_at: Instant::now(),
             size_bytes: 0,
@@ -95,7 +100,7 @@ impl Contact {
 
     fn report(&self) -> Report {
         let board = self.worker.board();
-        let running = board.running.as_deref();
+        let running = board.running.as_deref().filter(|_| board.kept.is_none());
         Report {
             plan: board.settings.plan.clone(),
             stage: board.stage,
@@ -108,6 +113,9 @@ impl Contact {
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
             taken: self.taken,
             trouble: board.trouble.clone(),
+            never_mounted: !board.has_mounted,
+            kept: board.kept.clone(),
+            hazard: self.hazard.clone(),
         }
     }
 
@@ -125,29 +133,36 @@ impl Contact {
         if std::mem::replace(&mut self.size_bytes, size_bytes) < size_bytes {
             running.inspect(|it| growth::follow(&it.settings.name, size_bytes));
         }
-        match address.filter(|_| brief.watches) {
+        let sells = self.worker.board().stage == Stage::Running;
+        let interval = if sells { SELLERS_PROBE_INTERVAL } else { PROBE_INTERVAL };
+        match address.filter(|_| brief.watches || sells) {
             None => self.probed = None,
-            Some(_) if self.probed.is_some_and(|(_, at)| at.elapsed() < PROBE_INTERVAL) => {}
+            Some(_) if self.probed.is_some_and(|(_, at)| at.elapsed() < interval) => {}
             Some(address) => self.probed = Some((address.probe(), Instant::now())),
         }
     }
 
     fn give(&mut self, job: Job) {
         let mut board = self.worker.board();
+        let ends_kept = board.is_leaving && board.kept.is_some();
         board.stage = match job {
-            Job::Retire if matches!(board.stage, Stage::Idle | Stage::Fencing) => return,
+            Job::Retire if matches!(board.stage, Stage::Idle | Stage::Fencing) && !ends_kept => {
+                return;
+            }
             Job::Do(Task::Fence) => Stage::Fencing,
             Job::Do(Task::Start) => Stage::Starting,
             Job::Do(Task::Yield | Task::Halt) | Job::Retire => Stage::Stopping,
         };
         (board.jobs, board.trouble) = (board.jobs + 1, None);
-        self.is_halting = matches!(job, Job::Do(Task::Halt) | Job::Retire);
+        board.is_halting = matches!(job, Job::Do(Task::Halt) | Job::Retire);
+        board.has_mounted &= !matches!(job, Job::Do(Task::Start));
         self.jobs.send(job).expect("the worker outlasts this");
     }
 
     fn reload(&mut self) -> Result<()> {
         let name = self.worker.board().settings.name.clone();
         let new = Settings::load(&name)?;
+        self.hazard = find_hazard(&new);
         let old = std::mem::replace(&mut self.worker.board().settings, new.clone());
         if !new.runs_like(&old) {
             self.give(Job::Retire);
@@ -158,14 +173,25 @@ impl Contact {
     /// A device without its daemon keeps the worker waiting, and its address keeps the standby waiting.
     fn mind_device(&self) {
         let Some(running) = self.worker.running() else { return };
+        // The worker may be waiting for the disk.
+        let is_halting = self.worker.board().is_halting;
+        running.settings.address().filter(|_| is_halting).iter().for_each(|it| go_on(it.let_go()));
         if running.attachment.end().is_some() {
             return go_on(worker::detach_orphans(&running.settings.name));
         }
         let Some(waited) = running.attachment.detached_for() else { return };
         let address = running.settings.address().filter(|_| waited >= DAEMON_PATIENCE);
         address.iter().for_each(|address| go_on(address.let_go()));
-        if self.is_halting || address.is_some_and(|it| it.probe() == Probe::Answers) {
+        if (is_halting && waited >= HALT_PATIENCE)
+            || address.is_some_and(|it| it.probe() == Probe::Answers)
+        {
             running.attachment.detach();
         }
     }
+}
+
+fn find_hazard(settings: &Settings) -> Option<String> {
+    let hazard = format!("{:#}", install::review(settings).err()?);
+    eprintln!("WARNING: {hazard}");
+    Some(hazard)
 }

@@ -8,9 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 use twinvol_service::Plan;
 use twinvol_service::runner::Probe;
 
+use crate::address::Address;
 use crate::attachment::Attachment;
 use crate::settings::{Settings, Source, remove_file};
-use crate::{mount, tool, units};
+use crate::worker::go_on;
+use crate::{bare, mount, tool, units};
 
 /// What the daemon has said.
 pub struct Circumstances {
@@ -37,8 +39,16 @@ pub fn set(
     if let Some(unit) = units::running(&settings.plan.units)?.iter().find(|it| !is_ours(it)) {
         bail!("{unit} is running, and from now on only twinvol may start it; stop it first");
     }
-    settings.file_system = find_file_system(&settings, format, circumstances)?;
+    let point = &settings.plan.mount;
+    bare::protect(point, true)?;
+    settings.file_system =
+        find_file_system(&settings, format, circumstances).inspect_err(|_| {
+            go_on(bare::protect(point, earlier.as_ref().is_some_and(|it| it.mount == *point)));
+        })?;
 
+    if let Some(earlier) = earlier.filter(|it| it.mount != settings.plan.mount) {
+        go_on(bare::protect(&earlier.mount, false));
+    }
     let runner = [units::runner(&name)];
     units::guard(&name, &settings.plan.units)?;
     settings.write(&Settings::path(&name))?;
@@ -56,11 +66,21 @@ pub fn set(
 pub fn unset(name: &str) -> Result<Vec<String>> {
     check_machine(name)?;
     let path = Settings::path(name);
-    let units = Settings::read(&path).unwrap_or_default().map(|it| it.plan.units);
+    let plan = Settings::read(&path).unwrap_or_default().map(|it| it.plan);
     units::systemctl(&["disable", "--now", "--no-reload"], &[units::runner(name)])?;
     units::guard(name, &[])?;
     remove_file(&path)?;
-    Ok(units.unwrap_or_default())
+    plan.iter().for_each(|it| go_on(bare::protect(&it.mount, false)));
+    Ok(plan.map(|it| it.units).unwrap_or_default())
+}
+
+/// Protects what an earlier release has set up. Fails if `set` would not take that any more.
+pub(crate) fn review(settings: &Settings) -> Result<()> {
+    let Plan { mount: point, units, .. } = &settings.plan;
+    bare::protect(point, true)?;
+    bare::check_empty(point)?;
+    units::check_kinds(units)?;
+    settings.address().map_or(Ok(()), Address::check_label)
 }
 
 fn check_machine(name: &str) -> Result<()> {
@@ -109,6 +129,7 @@ fn check_address(settings: &Settings, earlier: Option<&Plan>, known: &Circumstan
     let has_it = |plan: Option<&Plan>| plan.is_some_and(|it| it.address == settings.plan.address);
     let Some(address) = settings.address().filter(|_| !has_it(earlier)) else { return Ok(()) };
     address.interface()?;
+    address.check_label()?;
     ensure!(!address.is_ours(), "{address} is this machine's own; the service needs one to itself");
     ensure!(
         has_it(known.peers_plan.as_ref()) || address.probe() != Probe::Answers,

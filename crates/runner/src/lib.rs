@@ -8,10 +8,12 @@
 //! | `worker` | The thread that carries out orders, and watches a service that runs |
 //! | `attachment`, `kernel`, `growth` | The kernel's NBD device, a process that keeps it connected, and its size |
 //! | `mount`, `address`, `units` | The other three parts of a service |
+//! | `bare` | The directory under the mount |
 //! | `settings`, `tool` | Root's file, and running the system's programs |
 
 mod address;
 mod attachment;
+mod bare;
 mod contact;
 mod growth;
 mod install;

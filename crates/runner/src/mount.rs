@@ -1,13 +1,19 @@
 //! The file system on the volume.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatVfsMountFlags, StatxAttributes, StatxFlags};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatVfsMountFlags, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
+use rustix::ioctl::{Opcode, Setter, opcode};
 use rustix::mount::{MountFlags, UnmountFlags};
+
+/// A namespace that is just being made or ended keeps a file system for a moment after its unmount.
+const RELEASE_LIMIT: Duration = Duration::from_secs(1);
 
 /// The daemon's user and the peer can write any block, so nothing on it may give privileges.
 pub(crate) fn mount(device: &str, point: &str, file_system: &str) -> Result<()> {
@@ -39,9 +45,58 @@ pub fn unmount(point: &str) -> Result<()> {
     }
 }
 
-/// Writes out what it can, and leaves the file system to those who still use it.
-pub(crate) fn abandon(point: &str) -> Result<()> {
+/// The kernel lets go of a device only with the last mount in any namespace, and the last open file.
+pub(crate) fn has_file_system(device: &str) -> bool {
+    let exclusively = OFlags::EXCL | OFlags::CLOEXEC;
+    rustix::fs::open(device, exclusively, Mode::empty()).err() == Some(Errno::BUSY)
+}
+
+/// Unmounts it, and sees that this has ended the file system. If not, it is mounted as before.
+pub(crate) fn release(device: &str, point: &str, file_system: &str) -> Result<()> {
+    unmount(point)?;
+    let began = Instant::now();
+    while has_file_system(device) {
+        if began.elapsed() >= RELEASE_LIMIT {
+            let others = mounts_of(fs::metadata(device)?.rdev(), &[], |_| true);
+            mount(device, point, file_system)?;
+            refuse(point, others?)?;
+            check_unused(point, &[])?;
+            bail!("{point} is in use by a mount that no process shows; end that first");
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+/// Takes it from the mount point, whatever is in the way. Returns that, if the file system lives on, and
+/// so still needs its device.
+pub(crate) fn withdraw(device: &str, point: &str, file_system: &str) -> Option<String> {
+    let obstacle = format!("{:#}", release(device, point, file_system).err()?);
+    eprintln!("detaching the mount, although {obstacle}");
     let _it_may_be_dead = File::open(point).map(rustix::fs::syncfs);
+    let works = check(point).is_ok();
+    let _it_may_be_gone = abandon(point);
+    works.then_some(obstacle)
+}
+
+/// Writes everything out and shuts the file system down, in one step. Whoever still has it, by whatever
+/// mount, gets errors from then on, and so fills no cache that would be lost with the device.
+#[allow(unsafe_code)]
+pub(crate) fn shut_down(device: &str, point: &str) -> Result<()> {
+    /// `EXT4_IOC_SHUTDOWN`, which is also `XFS_IOC_GOINGDOWN`.
+    const SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
+    const FREEZE_FIRST: u32 = 0;
+    let root = File::open(point).with_context(|| format!("cannot open {point}"))?;
+    ensure!(root.metadata()?.dev() == fs::metadata(device)?.rdev(), "{point} is not the volume");
+    // Not every kind of file system can be shut down.
+    let _it_may_be_dead = rustix::fs::syncfs(&root);
+    // SAFETY: this request only reads a `u32` from its argument.
+    unsafe { rustix::ioctl::ioctl(&root, Setter::<SHUTDOWN, u32>::new(FREEZE_FIRST)) }
+        .with_context(|| format!("cannot shut down the file system on {point}"))
+}
+
+/// Leaves the file system to those who still use it.
+pub(crate) fn abandon(point: &str) -> Result<()> {
     Ok(rustix::mount::unmount(point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?)
 }
 
@@ -58,23 +113,83 @@ pub(crate) fn check(point: &str) -> Result<()> {
 /// Names whatever would keep it from being unmounted, once these units have stopped.
 pub(crate) fn check_unused(point: &str, units: &[String]) -> Result<()> {
     let Ok(device) = fs::metadata(point).map(|it| it.dev()) else { return Ok(()) };
-    let mounts = fs::read_to_string("/proc/self/mountinfo")?;
-    let points =
-        mounts.lines().filter_map(|line| Some(line.split(' ').nth(4)?.replace(r"\040", " ")));
-    let inner = points.filter(|it| it != point && Path::new(it).starts_with(point));
+    if !is_mounted(point) {
+        return Ok(());
+    }
+    let own = Mount::seen_by(Path::new("/proc/self")).into_iter().filter(|it| {
+        it.point != point && (it.device == device || Path::new(&it.point).starts_with(point))
+    });
+    let mut mounts = Vec::from_iter(own.map(|it| format!("the mount {}", it.point)));
+    if mounts.is_empty() {
+        // Another namespace's mount of the whole may go with ours. Only `release` can tell.
+        mounts = mounts_of(device, units, |it| !it.is_whole)?;
+    }
     let processes = fs::read_dir("/proc")?.flatten();
     let users = processes.filter_map(|process| describe_user(&process.path(), device, units));
-    let obstacles = Vec::from_iter(inner.map(|it| format!("the mount {it}")).chain(users).take(8));
+    let devices = fs::read_dir("/sys/block").into_iter().flatten().flatten();
+    let loops = devices.filter_map(|it| {
+        let file = fs::read_to_string(it.path().join("loop/backing_file")).ok()?;
+        Path::new(&file).starts_with(point).then(|| format!("/dev/{}", it.file_name().display()))
+    });
+    refuse(point, mounts.into_iter().chain(users).chain(loops.filter(|_| units.is_empty())))
+}
+
+fn refuse(point: &str, obstacles: impl IntoIterator<Item = String>) -> Result<()> {
+    let obstacles = Vec::from_iter(obstacles.into_iter().take(8));
     ensure!(obstacles.is_empty(), "{point} is in use by {}; end that first", obstacles.join(", "));
     Ok(())
 }
 
-fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String> {
+struct Mount {
+    device: u64,
+    /// It shows the file system's root, and not just a folder.
+    is_whole: bool,
+    point: String,
+}
+
+impl Mount {
+    fn seen_by(process: &Path) -> Vec<Mount> {
+        let parse = |line: &str| {
+            let mut fields = line.split(' ').skip(2);
+            let (major, minor) = fields.next()?.split_once(':')?;
+            Some(Mount {
+                device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
+                is_whole: fields.next()? == "/",
+                point: fields.next()?.replace(r"\040", " ").replace(r"\134", r"\"),
+            })
+        };
+        let table = fs::read(process.join("mountinfo")).unwrap_or_default();
+        String::from_utf8_lossy(&table).lines().filter_map(parse).collect()
+    }
+}
+
+/// Names one of the device's mounts in each namespace that has a process outside these units.
+fn mounts_of(device: u64, units: &[String], counts: fn(&Mount) -> bool) -> Result<Vec<String>> {
+    let mut namespaces = BTreeSet::new();
+    let mut describe = |process: &Path| {
+        let namespace =
+            fs::read_link(process.join("ns/mnt")).ok().filter(|it| !namespaces.contains(it))?;
+        let owner = describe_outsider(process, units)?;
+        namespaces.insert(namespace);
+        let mount =
+            Mount::seen_by(process).into_iter().find(|it| it.device == device && counts(it))?;
+        Some(format!("the mount {} of {owner}", mount.point))
+    };
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| describe(&it.path())).collect())
+}
+
+fn describe_outsider(process: &Path, units: &[String]) -> Option<String> {
     let pid: u32 = process.file_name()?.to_str()?.parse().ok()?;
     let groups = fs::read_to_string(process.join("cgroup")).ok()?;
     if groups.split(['/', '\n']).any(|group| units.iter().any(|unit| unit == group)) {
         return None;
     }
+    let command = fs::read_to_string(process.join("comm")).ok()?;
+    Some(format!("{} (pid {pid})", command.trim_end()))
+}
+
+fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String> {
+    let outsider = describe_outsider(process, units)?;
     let open = fs::read_dir(process.join("fd")).ok()?.flatten().map(|it| it.path());
     let mut files = ["cwd", "root", "exe"].map(|it| process.join(it)).into_iter().chain(open);
     // Another of its files may be on a server that hangs.
@@ -82,8 +197,7 @@ fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String
         rustix::fs::statx(CWD, file, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
             .is_ok_and(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor) == device)
     };
-    let command = fs::read_to_string(process.join("comm")).ok()?;
-    files.any(is_on_device).then(|| format!("{} (pid {pid})", command.trim_end()))
+    files.any(is_on_device).then_some(outsider)
 }
 
 #[cfg(test)]
@@ -97,6 +211,7 @@ mod tests {
     struct Mounted {
         image: String,
         point: String,
+        device: String,
         _scratch: TempDir,
     }
 
@@ -107,13 +222,24 @@ mod tests {
                 ["image", "a point"].map(|it| format!("{}/{it}", scratch.path().display()));
             tool::run("mkfs.ext4", ["-q", &image, "32M"]).unwrap();
             tool::run("mount", ["--mkdir", &image, &point]).unwrap();
-            Mounted { image, point, _scratch: scratch }
+            let device = tool::run("findmnt", ["-no", "SOURCE", &point]).unwrap();
+            Mounted { image, point, device, _scratch: scratch }
+        }
+
+        fn elsewhere(&self) -> String {
+            format!("{}-bound", self.image)
+        }
+
+        fn bind(&self) -> String {
+            tool::run("mount", ["--mkdir", "--bind", &self.point, &self.elsewhere()]).unwrap();
+            self.elsewhere()
         }
     }
 
     impl Drop for Mounted {
         fn drop(&mut self) {
             let _ = abandon(&self.point);
+            let _ = abandon(&self.elsewhere());
         }
     }
 
@@ -130,11 +256,46 @@ mod tests {
     }
 
     #[test]
+    fn a_file_system_that_is_bound_elsewhere_stays_and_that_mount_is_named() {
+        let mounted @ Mounted { point, device, .. } = &Mounted::new();
+        let bound = mounted.bind();
+        for outcome in [check_unused(point, &[]), release(device, point, "ext4")] {
+            let refusal = outcome.unwrap_err().to_string();
+            assert!(refusal.contains(&bound), "{refusal}");
+        }
+        check(point).unwrap();
+    }
+
+    #[test]
+    fn no_mount_takes_a_write_after_a_shutdown() {
+        let mounted @ Mounted { point, device, .. } = &Mounted::new();
+        let bound = mounted.bind();
+        shut_down(device, point).unwrap();
+        assert!(fs::write(format!("{bound}/sale"), "a sale").is_err());
+    }
+
+    #[test]
+    fn only_the_bare_mount_point_is_protected() {
+        let outer = Mounted::new();
+        let point = &format!("{}/inner", outer.point);
+        let sell = || fs::write(format!("{point}/sale"), "a sale");
+        tool::run("mount", ["--mkdir", "-t", "tmpfs", "tmpfs", point]).unwrap();
+        crate::bare::protect(point, true).unwrap();
+        sell().unwrap();
+        abandon(point).unwrap();
+        assert!(sell().is_err());
+        crate::bare::protect(point, false).unwrap();
+        crate::bare::check_empty(point).unwrap();
+        sell().unwrap();
+        assert!(crate::bare::check_empty(point).is_err());
+    }
+
+    #[test]
     fn a_closed_file_reaches_the_volume_before_a_busy_mount_is_abandoned() {
-        let Mounted { image, point, .. } = &Mounted::new();
+        let Mounted { image, point, device, .. } = &Mounted::new();
         let _user = File::create(format!("{point}/open")).unwrap();
         fs::write(format!("{point}/sale"), "a sale").unwrap();
-        abandon(point).unwrap();
+        assert!(withdraw(device, point, "ext4").is_some() && !is_mounted(point));
         let as_detached = format!("{image}-as-detached");
         fs::copy(image, &as_detached).unwrap();
         tool::run("mount", [&as_detached, point.as_str()]).unwrap();

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
@@ -10,13 +12,47 @@ use crate::settings::{remove_file, write_file};
 use crate::tool;
 
 const CONFIGURATION: &str = "/etc/systemd/system";
+/// How `systemctl` says that it has lost systemd, as it does at a `daemon-reexec`.
+const UNANSWERED: [&str; 6] = [
+    "Transport endpoint is not connected",
+    "Connection reset by peer",
+    "Connection refused",
+    "Failed to connect to",
+    "connection terminated",
+    "disconnected from message bus",
+];
+const ANSWER_LIMIT: Duration = Duration::from_secs(20);
+/// Restarts that go on for this long are a failure, and a calm of this length ends them.
+const RESTARTS_LIMIT: Duration = Duration::from_secs(30);
 
 pub(crate) fn systemctl(command: &[&str], units: &[String]) -> Result<String> {
+    systemctl_unless(command, units, &|| false)
+}
+
+fn systemctl_unless(
+    command: &[&str],
+    units: &[String],
+    is_called_off: &dyn Fn() -> bool,
+) -> Result<String> {
     if units.is_empty() {
         return Ok(String::new());
     }
-    let units = units.iter().map(String::as_str);
-    tool::run("systemctl", command.iter().copied().chain(["--"]).chain(units))
+    let arguments = command.iter().copied().chain(["--"]).chain(units.iter().map(String::as_str));
+    let mut lost_at = None;
+    loop {
+        let outcome = tool::finish(
+            Command::new("systemctl").args(arguments.clone()).env("LC_ALL", "C"),
+            is_called_off,
+        );
+        let is_lost =
+            |error: &anyhow::Error| UNANSWERED.iter().any(|it| error.to_string().contains(it));
+        if !outcome.as_ref().is_err_and(is_lost)
+            || lost_at.get_or_insert_with(Instant::now).elapsed() >= ANSWER_LIMIT
+        {
+            return outcome;
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
 }
 
 pub(crate) fn runner(name: &str) -> String {
@@ -74,7 +110,21 @@ pub(crate) fn resolve(names: &[String]) -> Result<Vec<String>> {
     units = closure(&units, "ConsistsOf")?;
     units.sort();
     units.dedup();
+    check_kinds(&units)?;
     Ok(units)
+}
+
+/// A socket, timer or path starts programs that do not stop with it. These and mounts also come early in
+/// a boot, so that a guard's `After=` would make a cycle.
+pub(crate) fn check_kinds(units: &[String]) -> Result<()> {
+    for unit in units {
+        ensure!(
+            unit.ends_with(".service") || unit.ends_with(".target"),
+            "{unit} is neither a service nor a target, so twinvol cannot start and stop it safely; \
+             run `twinvol service set` without it, and without any unit that it is `PartOf=`"
+        );
+    }
+    Ok(())
 }
 
 /// With those that systemd stops along with them.
@@ -109,9 +159,11 @@ pub(crate) fn guard(name: &str, units: &[String]) -> Result<()> {
     tool::run("systemctl", ["daemon-reload"]).map(drop)
 }
 
-pub(crate) fn start(name: &str, units: &[String]) -> Result<()> {
+/// If it is called off, systemd's jobs go on until [`stop`] replaces them.
+pub(crate) fn start(name: &str, units: &[String], is_called_off: &dyn Fn() -> bool) -> Result<()> {
     write_file(&permit(name), "", 0o644)?;
-    systemctl(&["start"], units).and_then(|_| check(units)).inspect_err(|_| {
+    let states = systemctl_unless(&["start"], units, is_called_off).and_then(|_| states(units));
+    states.and_then(|it| check(&it)).inspect_err(|_| {
         // Or systemd's own limit on starts would refuse the next try.
         let _ = systemctl(&["reset-failed"], units);
     })
@@ -122,9 +174,51 @@ pub(crate) fn stop(name: &str, units: &[String]) -> Result<()> {
     systemctl(&["stop"], units).map(drop)
 }
 
+fn states(units: &[String]) -> Result<Vec<Properties>> {
+    Properties::of(units, "ActiveState,SubState,Type,Job,NRestarts,Result")
+}
+
+/// Fails if a unit has. No answer from systemd says nothing about them.
+pub(crate) fn watch(units: &[String], restarts: &mut Restarts) -> Result<()> {
+    let states = states(units).inspect_err(|error| eprintln!("{error:#}")).unwrap_or_default();
+    check(&states)?;
+    states.iter().try_for_each(|unit| restarts.note(unit, Instant::now()))
+}
+
+/// What has been seen of systemd's own restarts of each unit.
+#[derive(Default)]
+pub(crate) struct Restarts {
+    counts: BTreeMap<String, String>,
+    /// When the present series was first and last seen.
+    series: BTreeMap<String, (Instant, Instant)>,
+}
+
+impl Restarts {
+    fn note(&mut self, unit: &Properties, now: Instant) -> Result<()> {
+        let (id, count) = (unit.get("Id"), unit.get("NRestarts"));
+        let has_risen = self.counts.insert(id.into(), count.into()).is_some_and(|it| it != count);
+        let awaits_restart = unit.get("SubState").starts_with("auto-restart");
+        if awaits_restart && unit.get("Result") == "success" {
+            // It has done its work, and is run again and again.
+            self.counts.remove(id);
+            self.series.remove(id);
+        } else if has_risen || awaits_restart {
+            let (first, last) = self.series.entry(id.into()).or_insert((now, now));
+            *last = now;
+            ensure!(
+                now < *first + RESTARTS_LIMIT,
+                "{id} keeps restarting; see `journalctl -u {id}`"
+            );
+        } else if unit.get("ActiveState") == "active" {
+            self.series.retain(|it, (_, last)| it != id || now < *last + RESTARTS_LIMIT);
+        }
+        Ok(())
+    }
+}
+
 /// One that systemd is restarting has not failed yet.
-pub(crate) fn check(units: &[String]) -> Result<()> {
-    for unit in Properties::of(units, "ActiveState,Type,Job")? {
+fn check(units: &[Properties]) -> Result<()> {
+    for unit in units {
         let (id, state) = (unit.get("Id"), unit.get("ActiveState"));
         let has_ended = state == "failed" || (state == "inactive" && unit.get("Type") != "oneshot");
         ensure!(
@@ -146,4 +240,32 @@ pub(crate) fn running(units: &[String]) -> Result<Vec<String>> {
 pub(crate) fn machine_is_shutting_down() -> bool {
     tool::run("systemctl", ["show", "--value", "--property=SystemState"])
         .is_ok_and(|it| it == "stopping")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_services_and_targets_are_taken() {
+        check_kinds(&["till.service".into(), "till.target".into()]).unwrap();
+        for kind in ["socket", "timer", "path", "mount", "automount"] {
+            assert!(check_kinds(&[format!("till.{kind}")]).is_err(), "{kind}");
+        }
+    }
+
+    #[test]
+    fn a_crash_loop_is_a_failure_and_a_rare_restart_is_not() {
+        let fails_at = |period: u64| {
+            let (mut restarts, began) = (Restarts::default(), Instant::now());
+            (0..600).step_by(2).find(|second| {
+                let count = (second / period).to_string();
+                let shown =
+                    [("Id", "till.service"), ("ActiveState", "active"), ("NRestarts", &count)];
+                let unit = Properties(shown.map(|(name, is)| (name.into(), is.into())).into());
+                restarts.note(&unit, began + Duration::from_secs(*second)).is_err()
+            })
+        };
+        assert_eq!((fails_at(6), fails_at(100)), (Some(36), None));
+    }
 }

@@ -1,21 +1,27 @@
 //! Carries out orders, one at a time, and watches a service that runs. Any step may wait for the mount.
 //!
 //! The parts start in this order: device, mount, address, units. Whatever goes wrong with one, all are
-//! stopped, and the daemon decides where to start them again.
+//! stopped, and the daemon decides where to start them again. The device goes only once its file system
+//! is unmounted everywhere, or has failed. Until then it is *kept*, and the next start mounts it again.
 
+use std::process::Command;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use twinvol_service::runner::{Stage, Task};
 
+use crate::address::Silence;
 use crate::attachment::Attachment;
 use crate::kernel::{self, Kernel};
 use crate::settings::{Settings, remove_file};
+use crate::units::Restarts;
 use crate::{mount, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a runner that ends waits for the last user of its file system.
+const LAST_USER_LIMIT: Duration = Duration::from_secs(15);
 const FENCE_LIMIT: &str = "60s";
 
 pub(crate) enum Job {
@@ -33,12 +39,18 @@ pub(crate) struct Board {
     pub(crate) jobs: u32,
     pub(crate) trouble: Option<String>,
     pub(crate) is_leaving: bool,
+    /// The last job is a stop that calls off any earlier job.
+    pub(crate) is_halting: bool,
     pub(crate) running: Option<Arc<Running>>,
+    /// The last start has come as far as the mount.
+    pub(crate) has_mounted: bool,
+    /// Only the device is left of `running`, for this reason.
+    pub(crate) kept: Option<String>,
 }
 
 pub(crate) struct Running {
     pub(crate) settings: Settings,
-    pub(crate) attachment: Attachment,
+    pub(crate) attachment: Arc<Attachment>,
     pub(crate) since: Instant,
 }
 
@@ -55,6 +67,7 @@ impl Worker {
     }
 
     pub(crate) fn work(&self, jobs: &Receiver<Job>, wake_contact: impl Fn()) {
+        let mut restarts = Restarts::default();
         loop {
             let (outcome, finished) = match jobs.recv_timeout(LOOK_INTERVAL) {
                 Ok(Job::Do(Task::Start)) => (self.start().inspect_err(|_| self.halt()), 1),
@@ -62,74 +75,131 @@ impl Worker {
                 Ok(Job::Do(Task::Fence)) => (self.fence(), 1),
                 Ok(Job::Do(Task::Halt) | Job::Retire) => {
                     self.halt();
+                    if self.board().is_leaving {
+                        self.end_kept();
+                    }
                     (Ok(()), 1)
                 }
-                Err(RecvTimeoutError::Timeout) => match self.look() {
+                Err(RecvTimeoutError::Timeout) => match self.look(&mut restarts) {
                     Ok(()) => continue,
                     Err(fault) => (self.give_up(fault), 0),
                 },
                 Err(RecvTimeoutError::Disconnected) => return,
             };
+            restarts = Restarts::default();
             let mut board = self.board();
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
             if board.jobs == 0 {
-                board.stage = if board.running.is_some() { Stage::Running } else { Stage::Idle };
-                board.trouble = trouble;
+                let runs = board.running.is_some() && board.kept.is_none();
+                board.stage = if runs { Stage::Running } else { Stage::Idle };
+                (board.trouble, board.is_halting) = (trouble, false);
             }
             wake_contact();
         }
     }
 
+    fn is_kept(&self) -> bool {
+        self.board().kept.is_some()
+    }
+
     fn start(&self) -> Result<()> {
-        if self.running().is_some() {
+        self.mind_kept();
+        let kept = self.running();
+        if kept.is_some() && !self.is_kept() {
             return Ok(());
         }
         eprintln!("starting");
         let (settings, since) = (self.board().settings.clone(), Instant::now());
         let probe = settings.address().map(|address| address.probe_ahead());
+        let point = &settings.plan.mount;
+        ensure!(!mount::is_mounted(point), "something else is mounted on {point}; unmount that");
         settings.write(&Settings::path_in_use(&settings.name))?;
-        let attachment = Attachment::new(&settings.source, &label(&settings.name))?;
+        let attachment = match kept {
+            Some(kept) => kept.attachment.clone(),
+            None => Attachment::new(&settings.source, &label(&settings.name))?.into(),
+        };
+        // A mount writes, and beside another seller that would make the pair diverge.
+        let silence = probe.map_or(Ok(None), |it| it.join().expect("a probe does not panic"))?;
         let running = Arc::new(Running { settings, attachment, since });
-        self.board().running = Some(running.clone());
+        let mut board = self.board();
+        (board.running, board.kept, board.has_mounted) = (Some(running.clone()), None, true);
+        drop(board);
         let Running { settings, attachment, .. } = &*running;
-        if let Err(error) =
-            mount::mount(&attachment.device, &settings.plan.mount, &settings.file_system)
-        {
-            // What is mounted there is not this runner's to unmount.
-            self.board().running = None;
-            return Err(error);
-        }
-        let silence = probe.and_then(|it| it.join().expect("a probe does not panic"));
-        settings.address().map_or(Ok(()), |address| address.hold(silence))?;
-        let own = since.elapsed();
-        units::start(&settings.name, &settings.plan.units)?;
-        let (device, units) = (&attachment.device, since.elapsed() - own);
+        mount::mount(&attachment.device, &settings.plan.mount, &settings.file_system)?;
+        let (device, units) = (&attachment.device, self.open_to_clients(settings, silence)?);
         eprintln!("serving from {device}; the units took {:.2} s to start", units.as_secs_f64());
         Ok(())
     }
 
+    /// Takes the address and starts the units, unless a halt comes. Returns how long the units took.
+    fn open_to_clients(&self, settings: &Settings, silence: Option<Silence>) -> Result<Duration> {
+        ensure!(!self.board().is_halting, "the start was called off");
+        settings.address().map_or(Ok(()), |address| address.hold(silence))?;
+        let began = Instant::now();
+        units::start(&settings.name, &settings.plan.units, &|| self.board().is_halting)?;
+        Ok(began.elapsed())
+    }
+
     /// If it fails, the service runs on, unless it could not be started again.
     fn give_way(&self) -> Result<()> {
-        let Some(running) = self.running() else { return Ok(()) };
-        let Settings { name, plan, .. } = &running.settings;
+        let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
+        let settings @ Settings { name, plan, file_system, .. } = &running.settings;
         mount::check_unused(&plan.mount, &plan.units)
             .or_else(|_| mount::check_unused(&plan.mount, &units::with_dependents(&plan.units)?))?;
         let began = Instant::now();
         let stopped = units::stop(name, &plan.units);
         eprintln!("the units took {:.2} s to stop", began.elapsed().as_secs_f64());
-        if let Err(obstacle) = stopped.and_then(|()| mount::unmount(&plan.mount)) {
-            units::start(name, &plan.units).inspect_err(|_| self.halt())?;
+        let released = stopped
+            .and_then(|()| settings.address().map_or(Ok(()), |address| address.let_go()))
+            .and_then(|()| mount::release(&running.attachment.device, &plan.mount, file_system));
+        if let Err(obstacle) = released {
+            let resumed =
+                mount::check(&plan.mount).and_then(|()| self.open_to_clients(settings, None));
+            resumed.inspect_err(|_| self.halt())?;
             return Err(obstacle);
         }
-        running.settings.address().iter().for_each(|address| go_on(address.let_go()));
         self.finish();
         Ok(())
     }
 
     fn halt(&self) {
-        self.running().iter().for_each(|running| take_down(&running.settings));
+        let Some(running) = self.running() else { return self.finish() };
+        if !self.is_kept() {
+            let Running { settings, attachment, .. } = &*running;
+            close_to_clients(settings);
+            match mount::withdraw(&attachment.device, &settings.plan.mount, &settings.file_system) {
+                None => return self.finish(),
+                obstacle => self.board().kept = obstacle,
+            }
+        }
+        self.mind_kept();
+    }
+
+    fn mind_kept(&self) {
+        let is_needed = |it: Arc<Running>| {
+            it.attachment.end().is_none() && mount::has_file_system(&it.attachment.device)
+        };
+        if self.is_kept() && !self.running().is_some_and(is_needed) {
+            self.finish();
+        }
+    }
+
+    /// No device outlasts its runner. So a file system that would is written out, and takes no more.
+    fn end_kept(&self) {
+        let began = Instant::now();
+        while self.is_kept() && began.elapsed() < LAST_USER_LIMIT {
+            std::thread::sleep(Duration::from_millis(100));
+            self.mind_kept();
+        }
+        let Some(kept) = self.running() else { return };
+        let (device, point) = (&kept.attachment.device, &kept.settings.plan.mount);
+        eprintln!("shutting the file system down, since it is still in use");
+        go_on(mount::mount(device, point, &kept.settings.file_system).and_then(|()| {
+            go_on(mount::shut_down(device, point));
+            mount::abandon(point)
+        }));
         self.finish();
     }
 
@@ -138,7 +208,9 @@ impl Worker {
         self.running().iter().for_each(|running| running.attachment.detach());
         go_on(detach_orphans(&name));
         go_on(remove_file(&Settings::path_in_use(&name)));
-        if self.board().running.take().is_some() {
+        let mut board = self.board();
+        board.kept = None;
+        if board.running.take().is_some() {
             eprintln!("stopped");
         }
     }
@@ -147,11 +219,15 @@ impl Worker {
         let command = self.board().settings.fence.clone().context("no fence command is set")?;
         eprintln!("fencing the other node");
         let arguments = ["--verbose", "--kill-after=5s", FENCE_LIMIT, "sh", "-c", &command];
-        tool::run("timeout", arguments).map(drop).context("the fence command failed")
+        let is_called_off = || self.board().is_halting;
+        tool::finish(Command::new("timeout").args(arguments), &is_called_off)
+            .map(drop)
+            .context("the fence command failed")
     }
 
-    fn look(&self) -> Result<()> {
-        let Some(running) = self.running() else { return Ok(()) };
+    fn look(&self, restarts: &mut Restarts) -> Result<()> {
+        self.mind_kept();
+        let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
         let Running { settings, attachment, .. } = &*running;
         if attachment.detached_for().is_some() {
             return Ok(());
@@ -161,7 +237,7 @@ impl Worker {
             bail!(reason);
         }
         mounted?;
-        units::check(&settings.plan.units)?;
+        units::watch(&settings.plan.units, restarts)?;
         // Without its cable an interface may have no address at all, and stopping would not mend that.
         let address = settings.address().filter(|it| it.interface().is_ok());
         address.map_or(Ok(()), |address| address.hold(None))
@@ -189,7 +265,8 @@ pub(crate) fn clear_leftovers(name: &str) -> Result<bool> {
     let path = Settings::path_in_use(name);
     let Some(settings) = Settings::read(&path)? else { return Ok(false) };
     eprintln!("stopping what the last runner has left");
-    take_down(&settings);
+    close_to_clients(&settings);
+    go_on(mount::unmount(&settings.plan.mount).or_else(|_| mount::abandon(&settings.plan.mount)));
     remove_file(&path).map(|()| true)
 }
 
@@ -197,15 +274,10 @@ pub(crate) fn detach_orphans(name: &str) -> Result<()> {
     kernel::devices_of(&label(name)).into_iter().try_for_each(|it| Kernel::open()?.disconnect(it))
 }
 
-/// All but the device. The address goes first, since another node may have it too.
-fn take_down(settings: &Settings) {
-    let Settings { name, plan, .. } = settings;
+/// The address goes first, since another node may have it too.
+fn close_to_clients(settings: &Settings) {
     settings.address().iter().for_each(|address| go_on(address.let_go()));
-    go_on(units::stop(name, &plan.units));
-    if let Err(obstacle) = mount::unmount(&plan.mount) {
-        eprintln!("detaching the mount, although {obstacle:#}");
-        go_on(mount::abandon(&plan.mount));
-    }
+    go_on(units::stop(&settings.name, &settings.plan.units));
 }
 
 pub(crate) fn go_on(outcome: Result<()>) {

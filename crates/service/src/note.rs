@@ -8,7 +8,7 @@ use twinvol_mirror::Asker;
 
 use crate::plan::Plan;
 use crate::record::Wish;
-use crate::runner::Stage;
+use crate::runner::{Probe, Stage};
 
 /// Enough for a unit's complaint, or a few processes' names.
 const MAX_TEXT_CHARS: usize = 600;
@@ -24,8 +24,14 @@ pub(crate) struct Note {
     pub(crate) is_failing: bool,
     /// A client that holds the volume, while its runner does not.
     pub(crate) other_holder: Option<String>,
+    /// That is the device of its last run, so only it can start.
+    pub(crate) is_kept: bool,
     pub(crate) tenure: u64,
     pub(crate) peers_tenure: u64,
+    /// 0.2.0 does not count it.
+    pub(crate) served_apart: Option<Duration>,
+    /// What a seller has found out about its address.
+    pub(crate) probe: Probe,
     pub(crate) wish: Wish,
     /// It asks to start. No number is used twice.
     pub(crate) claim: Option<u64>,
@@ -74,6 +80,8 @@ pub(crate) struct Request {
     pub(crate) number: u64,
     pub(crate) goal: Goal,
     pub(crate) asker: Asker,
+    /// The number of an overdue request that it calls off.
+    pub(crate) replaces: Option<u64>,
 }
 
 /// Where the service is to run.

@@ -26,6 +26,9 @@ pub struct Record {
     /// may have taken over.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_before_outage: Duration,
+    /// How long it has sold without its peer, since the two last agreed on who sells.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub(crate) served_apart: Duration,
 }
 
 /// The operators' last word on either node. The later one is the greater.

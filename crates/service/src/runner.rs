@@ -10,6 +10,10 @@ use crate::plan::Plan;
 /// A runner whose mount has waited this long for the daemon lets go of the address, so that the standby
 /// can take over. The mount goes on waiting.
 pub const DAEMON_PATIENCE: Duration = Duration::from_secs(90);
+/// How long a runner that leaves keeps its daemon up for a level peer to start.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(5);
+/// How long it does so in all. Its unit's `TimeoutStopSec` is a little longer.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(280);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,6 +56,12 @@ pub struct Report {
     pub taken: u64,
     /// Why that order failed, or why the service has ended by itself since.
     pub trouble: Option<String>,
+    /// Its last start has not come as far as the mount, and so has written nothing.
+    pub never_mounted: bool,
+    /// What still uses the file system of a service that has stopped, and so keeps the device.
+    pub kept: Option<String>,
+    /// Why `service set` would not take this machine's setup.
+    pub hazard: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +72,28 @@ pub struct Brief {
     pub watches: bool,
     /// A runner that leaves should stay a moment, and keep its daemon up, until the peer has started.
     pub is_handing_over: bool,
+    /// That peer has yet to get the last sales.
+    pub is_peer_catching_up: bool,
     /// The volume's, which the device follows.
     pub size_bytes: u64,
+}
+
+/// When a runner that has been told to end does so.
+#[derive(Default)]
+pub struct Departure {
+    /// Since when nothing has kept the peer from starting.
+    ready_after: Duration,
+}
+
+impl Departure {
+    pub fn is_due(&mut self, waited: Duration, report: &Report, brief: &Brief) -> bool {
+        let is_idle = report.stage == Stage::Idle;
+        if !is_idle || brief.is_peer_catching_up {
+            self.ready_after = waited;
+        }
+        let limit = CATCH_UP_LIMIT.min(self.ready_after + HANDOVER_LIMIT);
+        is_idle && (!brief.is_handing_over || waited >= limit)
+    }
 }
 
 /// It is given until it has been taken, and is taken once.

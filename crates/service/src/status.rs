@@ -42,6 +42,10 @@ pub enum Problem {
     SettingsDiffer,
     /// If the node that serves were to die, the other would not take over.
     NoStandby,
+    /// It runs, but its address does not lead to it.
+    Unreachable,
+    /// Something could write where or when it should not.
+    Unsafe,
 }
 
 impl fmt::Display for Status {

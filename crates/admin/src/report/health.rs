@@ -83,6 +83,7 @@ checks! {
     MEMO_LOST: Err,
     SWITCH_WAITS: Err,
     NOT_SERVING: Err,
+    SERVICE_UNREACHABLE: Err,
     UNPLANNED_TAKEOVER: Err,
     NO_NBD_SOCKET: Err,
     CERTIFICATE_INVALID: Err,
@@ -111,6 +112,7 @@ checks! {
     AUDIT_LOG_BROKEN: Warn,
     SERVICE_STOPPED: Warn,
     SERVICE_DIFFERS: Warn,
+    SERVICE_UNSAFE: Warn,
     NO_STANDBY: Warn,
 }
 
@@ -146,8 +148,15 @@ pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
     check.finding(sentence)
 }
 
-pub(crate) const OF_SERVICE: [Check; 5] =
-    [NOT_SERVING, UNPLANNED_TAKEOVER, SERVICE_STOPPED, SERVICE_DIFFERS, NO_STANDBY];
+pub(crate) const OF_SERVICE: [Check; 7] = [
+    NOT_SERVING,
+    SERVICE_UNREACHABLE,
+    UNPLANNED_TAKEOVER,
+    SERVICE_UNSAFE,
+    SERVICE_STOPPED,
+    SERVICE_DIFFERS,
+    NO_STANDBY,
+];
 
 pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Finding {
     use twinvol_service::Problem;
@@ -157,6 +166,8 @@ pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Fi
         Problem::Stopped => SERVICE_STOPPED,
         Problem::SettingsDiffer => SERVICE_DIFFERS,
         Problem::NoStandby => NO_STANDBY,
+        Problem::Unreachable => SERVICE_UNREACHABLE,
+        Problem::Unsafe => SERVICE_UNSAFE,
     };
     check.finding(sentence)
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::Data;
+use twinvol_mirror::{Data, ServiceStep};
 
 use super::state::{Absence, Service};
 use crate::note::{Goal, Unfit};
@@ -23,6 +23,7 @@ impl Service {
     pub(super) fn decide_apart(&mut self) {
         self.yield_if_asked();
         self.note_what_is_heard();
+        self.make_way_after_outage();
         let has_asked =
             self.probe() != Probe::Unasked || self.plan().is_some_and(|it| it.address.is_none());
         if self.stage() != Stage::Idle || !self.is_wanted() {
@@ -31,8 +32,8 @@ impl Service {
         // `requests` has let it through.
         if self.goal() == Some(&Goal::Anywhere) && self.ours.failure.is_none() {
             if matches!(self.unfit(), None | Some(Unfit::Behind)) {
-                self.record.is_behind = self.outlook.data == Data::Behind;
                 self.start("an operator asked for it, with the other node out of reach");
+                self.record.is_behind = self.outlook.data == Data::Behind;
             }
             return;
         }
@@ -46,8 +47,20 @@ impl Service {
             self.give(Task::Fence);
         } else {
             let seconds = (self.now - self.silent_since()).as_secs();
-            self.record.has_taken_over = true;
             self.start(&format!("unplanned: nothing was heard of {} for {seconds} s", self.peer()));
+            self.record.has_taken_over = true;
+        }
+    }
+
+    /// The standby has had the time to take over, and has the address.
+    fn make_way_after_outage(&mut self) {
+        let served = self.runner.as_ref().map_or(Duration::ZERO, |it| it.served);
+        let has_woken =
+            self.woke_at.is_some_and(|at| at >= self.linked_at && self.now - at < served);
+        if has_woken && self.stage() == Stage::Running && self.probe() == Probe::Answers {
+            self.record.note_peers_tenure();
+            let reason = "this node has stood still, and another has taken the address";
+            self.halt(ServiceStep::Stop, reason.into());
         }
     }
 
@@ -57,7 +70,16 @@ impl Service {
             if self.stage().is_up() {
                 self.record.note_own_tenure();
             }
-            return self.absence = Absence { since: now, is_witnessed: true, ..Absence::default() };
+            // An order alone says nothing of what the peer has done meanwhile.
+            if self.runner.as_ref().is_some_and(|it| !it.never_mounted && !it.served.is_zero()) {
+                let peer_heard_at = self.absence.peer_heard_at;
+                self.absence =
+                    Absence { since: now, is_witnessed: true, peer_heard_at, ..Absence::default() };
+            }
+            return;
+        }
+        if probe == Probe::Answers {
+            self.record.note_peers_tenure();
         }
         let absence = &mut self.absence;
         if matches!(probe, Probe::Answers | Probe::NoNetwork) {

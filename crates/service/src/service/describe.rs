@@ -36,10 +36,10 @@ impl Service {
             return Vec::new();
         };
         let mut problems = Vec::new();
-        let is_served = state == State::Serving || self.peer_seems_to_serve();
+        let is_served = self.is_served();
         if state == State::Stopped {
             problems.push((Problem::Stopped, reason));
-        } else if !is_served && self.request().is_none() {
+        } else if !is_served && (self.request().is_none() || self.is_overdue()) {
             problems.push((Problem::NotServing, format!("nobody is known to serve: {reason}")));
         }
         if self.record.has_taken_over {
@@ -73,7 +73,32 @@ impl Service {
                 _ => None,
             });
         }
+        problems.extend(self.unreachable().map(|it| (Problem::Unreachable, it)));
+        problems.extend(self.hazard().map(|it| (Problem::Unsafe, it)));
         problems
+    }
+
+    fn unreachable(&self) -> Option<String> {
+        self.notes().find_map(|(node, note)| match note.probe {
+            Probe::Answers => Some(format!(
+                "{node} serves, but another machine has its address too; find that with `arping -D`, \
+                 and take the address from it"
+            )),
+            Probe::NoNetwork => Some(format!(
+                "{node} serves, but is cut off from its address's network; check its cables, or run \
+                 `twinvol service move`"
+            )),
+            Probe::Silent | Probe::Unasked => None,
+        })
+    }
+
+    fn hazard(&self) -> Option<String> {
+        let kept = self.kept().map(|it| format!("the service has stopped on this node, but {it}"));
+        kept.or_else(|| self.runner.as_ref()?.hazard.clone())
+    }
+
+    pub(super) fn is_served(&self) -> bool {
+        self.state() == State::Serving || self.peer_seems_to_serve()
     }
 
     fn notes(&self) -> impl Iterator<Item = (&str, &Note)> {
@@ -140,7 +165,8 @@ impl Service {
     }
 
     fn obstacle(&self) -> Option<String> {
-        let held = self.notes().find_map(|(node, note)| Some((node, note.other_holder.as_ref()?)));
+        let mut others = self.notes().filter(|(_, note)| !note.is_kept || note.unfit.is_some());
+        let held = others.find_map(|(node, note)| Some((node, note.other_holder.as_ref()?)));
         if let Some((node, holder)) = held {
             return Some(format!(
                 "{holder} holds the volume on {node}; end it, or run `twinvol hold --release` there"

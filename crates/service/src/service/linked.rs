@@ -4,16 +4,19 @@
 //! claim. A node consents only while it neither serves nor claims. Notes arrive in order, so two linked
 //! nodes never both start, however stale the notes are by which they judge who is better placed.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use twinvol_mirror::{Act, Data, ServiceStep};
+use twinvol_mirror::{Data, ServiceStep};
 
 use super::state::{Absence, Service};
 use crate::note::{Bid, Goal, Note, Unfit};
-use crate::runner::{Stage, Task};
+use crate::runner::Stage;
 
 /// After a meeting, the node that served last has this long to get ready, before the other starts.
 const HEAD_START: Duration = Duration::from_secs(3);
+/// One of two sellers has this long to get its device back, as after a restart of its daemon.
+const REATTACHING: Duration = Duration::from_secs(4);
 
 impl Service {
     pub(super) fn learn_from_peer(&mut self) {
@@ -31,11 +34,27 @@ impl Service {
         record.tenure = record.tenure.max(theirs.peers_tenure);
         record.peers_tenure = record.peers_tenure.max(theirs.tenure);
         let is_tied = record.tenure == record.peers_tenure && record.tenure > 0;
+        // Tenures that were taken apart do not say who has the sales. The one that sold for longer has more.
+        let longer = theirs.served_apart.filter(|_| self.outlook.data == Data::Diverged);
+        let longer = longer.map(|theirs| record.served_apart.cmp(&theirs));
         match (stage.is_up(), theirs.stage.is_up()) {
             (true, false) => record.note_own_tenure(),
             (false, true) => record.note_peers_tenure(),
+            (false, false) if longer == Some(Ordering::Greater) => record.note_own_tenure(),
+            (false, false) if longer == Some(Ordering::Less) => record.note_peers_tenure(),
             (false, false) if is_tied && is_first => record.note_own_tenure(),
             _ => {}
+        }
+        // The standby forgets its time first, so that it is never left with the longer one.
+        let is_agreed = match (stage, theirs.stage) {
+            (Stage::Idle | Stage::Stopping, Stage::Starting | Stage::Running) => {
+                self.runner.is_some()
+            }
+            (Stage::Running, Stage::Idle) => theirs.served_apart.is_none_or(|it| it.is_zero()),
+            _ => false,
+        };
+        if is_agreed || self.outlook.is_level {
+            record.served_apart = Duration::ZERO;
         }
         // The mirror now says what is missing, if anything is.
         record.has_taken_over &= matches!(self.outlook.data, Data::Unknown | Data::Unusable);
@@ -44,9 +63,13 @@ impl Service {
     pub(super) fn decide_linked(&mut self, theirs: &Note) {
         self.settle_two_sellers(theirs);
         self.yield_if_asked();
+        if self.stage() == Stage::Fencing {
+            let reason = format!("the fence was called off, since {} is back", self.peer());
+            self.halt(ServiceStep::Fail, reason);
+        }
 
         let is_free = self.stage() == Stage::Idle
-            && self.ours.other_holder.is_none()
+            && (self.ours.other_holder.is_none() || self.kept().is_some())
             && (self.runner.is_some() || self.now >= self.runner_is_due);
         if !(is_free && self.should_claim(theirs)) {
             self.ours.claim = None;
@@ -54,9 +77,12 @@ impl Service {
             self.ours.claim = Some(self.next_number());
         } else if self.ours.claim == theirs.consent {
             self.ours.claim = None;
+            self.fail_move_away(theirs);
             self.start(&self.reason_to_start(theirs));
         }
-        let agrees = is_free && self.stage() == Stage::Idle && self.ours.claim.is_none();
+        let could_open = self.kept().is_none() || self.outlook.data == Data::Diverged;
+        let agrees =
+            is_free && could_open && self.stage() == Stage::Idle && self.ours.claim.is_none();
         self.ours.consent = theirs.claim.filter(|_| agrees && self.is_wanted());
         if self.ours.consent.is_some() {
             self.record.note_peers_tenure();
@@ -88,13 +114,15 @@ impl Service {
     /// The greater is the better placed.
     fn rank(&self, name: &str, note: &Note) -> impl Ord + use<> {
         let is_asked_for = matches!(self.goal(), Some(Goal::On(node)) if node == name);
-        (note.unfit.is_none(), is_asked_for, !note.is_failing, note.tenure)
+        (note.unfit.is_none(), note.is_kept, is_asked_for, !note.is_failing, note.tenure)
     }
 
     fn reason_to_start(&self, theirs: &Note) -> String {
         let peer = self.peer();
         match theirs.unfit {
-            _ if self.request().is_some() => "an operator asked for it".into(),
+            _ if self.request().is_some() && self.ours.failure.is_none() => {
+                "an operator asked for it".into()
+            }
             Some(Unfit::Behind | Unfit::NoData) => "this node has the newest data".into(),
             Some(_) => format!("{peer} is shutting down, or is not set up to serve"),
             None if theirs.is_failing && !self.ours.is_failing => {
@@ -106,24 +134,26 @@ impl Service {
     }
 
     fn settle_two_sellers(&mut self, theirs: &Note) {
-        let Some(report) = self.runner.as_ref().filter(|_| theirs.stage.is_up()) else {
-            return self.ours.bid = None;
+        let both_are_up = self.stage().is_up() && theirs.stage.is_up();
+        let Some(report) = self.runner.as_ref().filter(|_| both_are_up) else {
+            return (self.ours.bid, self.sole_at) = (None, self.now);
         };
-        if !self.stage().is_up() {
-            return self.ours.bid = None;
-        }
         let awake = self.woke_at.map_or(Duration::MAX, |at| self.now - at);
         // This very meeting may have fenced the mount, and the runner has yet to notice.
         let is_fenced = report.stage == Stage::Running && self.outlook.holder.is_none();
         let is_attached = !report.is_detached && !is_fenced;
+        // It sells nothing meanwhile.
+        let may_reattach = self.now < self.sole_at.max(self.linked_at) + REATTACHING;
+        if report.is_detached && may_reattach && self.ours.bid.is_none() {
+            return;
+        }
         let served = report.served.saturating_sub(self.record.served_before_outage);
         let bid = Bid { is_attached, served: served.min(awake) };
         let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
         if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
             let reason = format!("both nodes served, and {} goes on", self.peer());
-            self.stop = Some(Act::Service { asker: None, step: ServiceStep::Stop, reason });
             self.record.note_peers_tenure();
-            self.give(Task::Halt);
+            self.halt(ServiceStep::Stop, reason);
         }
     }
 }

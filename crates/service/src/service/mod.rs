@@ -1,8 +1,8 @@
 //! One node's decisions.
 //!
 //! 1. While the two are linked, a node starts only with its peer's consent (`linked`).
-//! 2. While they are apart, a node that serves never stops unasked, and another starts only after its
-//!    set time of unbroken silence, and after its fence if it has one (`apart`).
+//! 2. While they are apart, a node starts only after its set time of unbroken silence, and after its
+//!    fence if it has one. A seller stops unasked only if it wakes to find its address taken (`apart`).
 //! 3. A node that knows that it is behind starts only if an operator forces it.
 
 mod apart;

@@ -6,12 +6,14 @@ use std::time::Duration;
 use twinvol_mirror::{Act, Asker, ServiceStep};
 
 use super::state::{Failures, Refusal, Service};
-use crate::note::{Goal, Request, Unfit};
+use crate::note::{Goal, Note, Request, Unfit};
 use crate::record::Record;
-use crate::runner::{Stage, Task};
+use crate::runner::{Probe, Stage, Task};
 
 /// A request fails once nothing has been starting or stopping for this long.
 const STANDSTILL: Duration = Duration::from_secs(6);
+/// A stop or a move waits for a start that is younger than this, and calls an older one off.
+const SLOW_START: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -43,8 +45,10 @@ impl fmt::Display for Ask {
 
 impl Service {
     /// Unless it is refused at once, it gets one answer from [`Self::take_answer`], after some polls.
+    /// An earlier one that still waits then gets none.
     pub fn ask(&mut self, ask: Ask, mut asker: Asker) -> Result<(), Refusal> {
-        if self.request().is_some() || self.answer.is_some() {
+        let replaces = self.request().map(|it| it.number);
+        if (replaces.is_some() && !self.is_overdue()) || self.answer.is_some() {
             return Err(Refusal::Busy);
         }
         asker.node.clone_from(&self.name);
@@ -73,7 +77,8 @@ impl Service {
             Ask::Stop => Some(Goal::Nowhere),
         };
         self.answer = goal.is_none().then_some(Ok(()));
-        self.ours.request = goal.map(|goal| Request { number: self.next_number(), goal, asker });
+        self.ours.request =
+            goal.map(|goal| Request { number: self.next_number(), goal, asker, replaces });
         self.request_moved_at = self.now;
         Ok(())
     }
@@ -88,6 +93,12 @@ impl Service {
         let is_forced = force && self.theirs.is_none();
         match self.unfit() {
             _ if self.stage().is_up() || peer_can => Ok(()),
+            None | Some(Unfit::Behind) if is_forced && self.probe() == Probe::Answers => {
+                Err(Refusal::Failed(format!(
+                    "another machine has the address, so {} may be selling; stop it there first",
+                    self.peer()
+                )))
+            }
             None | Some(Unfit::Behind) if is_forced => Ok(()),
             Some(unfit) => Err(Refusal::Failed(format!("{} {unfit}", self.name))),
             None if self.theirs.is_some() || self.record.served_last() => Ok(()),
@@ -141,9 +152,27 @@ impl Service {
             // Whoever asks has seen to the cause.
             Goal::On(_) | Goal::Anywhere => return self.failures = Failures::default(),
         };
-        if self.stage() == Stage::Running {
-            self.stop = Some(Act::Service { asker: Some(request.asker.clone()), step, reason });
-            self.give(Task::Yield);
+        let task = match self.stage() {
+            Stage::Running if step == ServiceStep::Move && self.probe() == Probe::Answers => {
+                return self
+                    .fail_request("another machine has the address too; take it from that first");
+            }
+            Stage::Running => Task::Yield,
+            Stage::Starting if self.runner.as_ref().is_some_and(|it| it.served >= SLOW_START) => {
+                Task::Halt
+            }
+            _ => return,
+        };
+        self.stop = Some(Act::Service { asker: Some(request.asker.clone()), step, reason });
+        self.give(task);
+    }
+
+    /// This node is about to start all the same, and must not be stopped again and again.
+    pub(super) fn fail_move_away(&mut self, theirs: &Note) {
+        if matches!(self.goal(), Some(Goal::On(node)) if *node != self.name) {
+            let unfit = theirs.unfit.unwrap_or(Unfit::Other);
+            let obstacle = self.kept().map_or(format!("{} {unfit}", self.peer()), str::to_owned);
+            self.fail_request(&format!("it starts again, since {obstacle}"));
         }
     }
 
@@ -162,7 +191,8 @@ impl Service {
         let notes = [Some(&self.ours), self.theirs.as_ref()].into_iter().flatten();
         let failure = notes.filter_map(|it| it.failure.clone()).find(|it| it.0 == request.number);
         self.answer = if self.request() != Some(&request) {
-            Some(Err(Refusal::Busy))
+            let is_replaced = self.request().is_some_and(|it| it.replaces == Some(request.number));
+            Some(Err(if is_replaced { Refusal::Replaced } else { Refusal::Busy }))
         } else if let Some((_, trouble)) = failure {
             Some(Err(Refusal::Failed(trouble)))
         } else if self.reach(&request.goal, stages) {

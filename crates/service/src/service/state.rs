@@ -10,6 +10,8 @@ use crate::runner::{Order, Report, Stage, Task};
 
 /// After this many failures the other node gets its turn, and each further try waits longer.
 const TRIES: u32 = 3;
+/// For this long, an operator's request excuses that nobody serves.
+const REQUEST_GRACE: Duration = Duration::from_secs(30);
 
 pub struct Service {
     pub(super) name: String,
@@ -33,6 +35,14 @@ pub struct Service {
     pub(super) woke_at: Option<Duration>,
     /// Until it has been carried out.
     pub(super) order: Option<Order>,
+    /// The record from before the last start, in case that comes to nothing.
+    pub(super) before_start: Record,
+    /// Time served apart that the record does not have yet.
+    pub(super) uncounted: Duration,
+    /// When either node was last seen to serve, or was not to.
+    pub(super) well_at: Option<Duration>,
+    /// When the two were last not both seen to be up.
+    pub(super) sole_at: Duration,
     /// What to audit once that has stopped the service.
     pub(super) stop: Option<Act>,
     pub(super) failures: Failures,
@@ -84,6 +94,8 @@ pub enum Refusal {
     Unset,
     #[error("another start, stop or move is under way; wait for that, and try again")]
     Busy,
+    #[error("a later command has taken the place of this one; see `twinvol service status`")]
+    Replaced,
     #[error("this pair has no node {0:?}; see `twinvol status` for their names")]
     NoSuchNode(String),
     #[error(
@@ -160,7 +172,20 @@ impl Service {
     pub(super) fn request(&self) -> Option<&Request> {
         let (ours, theirs) =
             (self.ours.request.as_ref(), self.theirs.as_ref().and_then(|it| it.request.as_ref()));
-        if self.is_first() { ours.or(theirs) } else { theirs.or(ours) }
+        match ours.zip(theirs) {
+            Some((new, old)) | Some((old, new)) if new.replaces == Some(old.number) => Some(new),
+            _ if self.is_first() => ours.or(theirs),
+            _ => theirs.or(ours),
+        }
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        self.well_at.is_none_or(|at| self.now >= at + REQUEST_GRACE)
+    }
+
+    /// What keeps the device of a service that has stopped here.
+    pub(super) fn kept(&self) -> Option<&str> {
+        self.runner.as_ref()?.kept.as_deref()
     }
 
     pub(super) fn goal(&self) -> Option<&Goal> {
@@ -184,10 +209,23 @@ impl Service {
         self.acts.push(Act::Service { asker, step, reason: reason.to_owned() });
     }
 
+    /// It is recorded at once, or a node could sell, lose power, and not know that it had.
     pub(super) fn start(&mut self, reason: &str) {
         assert!(self.stage() == Stage::Idle, "the service starts only where it does not run");
+        self.before_start = self.record.clone();
         self.record.note_own_tenure();
+        self.absence.was_peer_serving = false;
         self.audit(ServiceStep::Start, self.request().map(|it| it.asker.clone()), reason);
         self.give(Task::Start);
+    }
+
+    pub(super) fn take_start_back(&mut self) {
+        let Record { tenure, is_behind, has_taken_over, .. } = self.before_start;
+        self.record = Record { tenure, is_behind, has_taken_over, ..self.record.clone() };
+    }
+
+    pub(super) fn halt(&mut self, step: ServiceStep, reason: String) {
+        self.stop = Some(Act::Service { asker: None, step, reason });
+        self.give(Task::Halt);
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use twinvol_mirror::{Data, Node, ServiceStep};
 
 use super::state::{Absence, Failures, Service};
-use crate::note::{Note, one_line};
+use crate::note::{Note, Unfit, one_line};
 use crate::record::Record;
-use crate::runner::{Brief, Report, Stage, Task};
+use crate::runner::{Brief, Probe, Report, Stage, Task};
 
 /// A runner reconnects ten times a second.
 const RUNNER_GRACE: Duration = Duration::from_secs(2);
@@ -22,6 +22,10 @@ const AFTER_YIELDING: Duration = Duration::from_secs(3);
 const FENCE_RETRY: Duration = Duration::from_secs(10);
 /// Once the service has run for this long on either node, earlier failures are forgotten.
 const STEADY: Duration = Duration::from_secs(600);
+/// The time served apart is saved in steps of this, which is well below the usual takeovers.
+const COUNTING_STEP: Duration = Duration::from_secs(2);
+/// A peer that was heard this recently may be about to link again.
+const RELINKING: Duration = Duration::from_secs(5);
 
 impl Service {
     /// How often [`Self::poll`] must be called, and besides whenever [`Node::service_news`] has changed.
@@ -35,7 +39,11 @@ impl Service {
             outlook: node.outlook(),
             stops_by: None,
             saved: record.clone(),
+            before_start: record.clone(),
             record,
+            uncounted: Duration::ZERO,
+            well_at: None,
+            sole_at: now,
             number: seed,
             acts: Vec::new(),
             runner: None,
@@ -63,7 +71,9 @@ impl Service {
             (self.runner, self.order, self.runner_is_due) = (None, None, now + RUNNER_GRACE);
             return;
         };
-        report.trouble = report.trouble.as_deref().map(one_line);
+        for text in [&mut report.trouble, &mut report.kept, &mut report.hazard] {
+            *text = text.as_deref().map(one_line);
+        }
         self.record.plan = Some(report.plan.clone());
         if self.note_outage(now, report.unheard) || !report.stage.may_have_mount() {
             self.record.served_before_outage = report.served;
@@ -74,6 +84,9 @@ impl Service {
         let done = self.order.take_if(|it| is_settled && (it.number == report.taken || is_void));
         let done = done.filter(|it| it.number == report.taken).map(|it| it.task);
         let (trouble, is_leaving) = (report.trouble.clone(), report.is_leaving);
+        if done == Some(Task::Start) && report.never_mounted && report.stage == Stage::Idle {
+            self.take_start_back();
+        }
         self.runner = Some(report);
 
         let has_ended = before.may_have_mount() && self.stage() == Stage::Idle;
@@ -117,6 +130,7 @@ impl Service {
             self.absence.address_heard_at = now;
         }
         self.look(node);
+        self.count_time_apart(gap.min(LONGEST_GAP));
         self.update_note();
         match self.theirs.clone() {
             Some(theirs) => self.decide_linked(&theirs),
@@ -129,6 +143,7 @@ impl Service {
         }
         node.set_service_holds(
             self.stage().may_have_mount()
+                || self.kept().is_some()
                 || self.runner.is_none() && self.last_stage.may_have_mount(),
         );
         self.acts.drain(..).for_each(|act| node.audit_service(act));
@@ -136,12 +151,22 @@ impl Service {
 
     /// The answer to the runner's report, after a [`Self::poll`].
     pub fn brief(&self, size_bytes: u64) -> Brief {
-        let can_follow = |it: &Note| it.unfit.is_none() && !it.stage.is_up();
+        let has_the_sales =
+            self.record.served_last() && matches!(self.outlook.data, Data::Current | Data::Unknown);
+        let can_follow = match &self.theirs {
+            Some(theirs) if theirs.stage.is_up() => false,
+            Some(theirs) => theirs.unfit.is_none_or(|it| it == Unfit::Behind && has_the_sales),
+            None => {
+                let heard_at = self.outlook.heard_at.max(self.absence.peer_heard_at);
+                has_the_sales && self.now < heard_at + RELINKING
+            }
+        };
         Brief {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
-            is_handing_over: self.is_wanted() && self.theirs.as_ref().is_some_and(can_follow),
+            is_handing_over: self.is_wanted() && can_follow,
+            is_peer_catching_up: has_the_sales && !self.outlook.is_level,
         }
     }
 
@@ -162,6 +187,15 @@ impl Service {
         is_long
     }
 
+    fn count_time_apart(&mut self, time: Duration) {
+        if self.theirs.is_none() && self.stage() == Stage::Running {
+            self.uncounted += time;
+        }
+        if self.uncounted >= COUNTING_STEP {
+            self.record.served_apart += std::mem::take(&mut self.uncounted);
+        }
+    }
+
     fn look(&mut self, node: &Node) {
         let last_link = std::mem::replace(&mut self.outlook, node.outlook()).link;
         let mut theirs = node.peers_service_note().and_then(Note::decode);
@@ -171,7 +205,7 @@ impl Service {
         if self.theirs.take_if(|_| theirs.is_none() || self.outlook.link != last_link).is_some() {
             self.part();
         }
-        if std::mem::replace(&mut self.theirs, theirs).is_none() {
+        if std::mem::replace(&mut self.theirs, theirs).is_none() && self.theirs.is_some() {
             self.linked_at = self.now;
         }
         self.learn_from_peer();
@@ -185,6 +219,10 @@ impl Service {
             Data::Unknown if self.absence.is_witnessed => false,
             Data::Unknown | Data::Unusable => self.record.is_behind,
         };
+        let is_seen = self.theirs.is_some() || self.stage() == Stage::Running;
+        if (is_seen && self.is_served()) || self.record.is_stopped() {
+            self.well_at = Some(self.now);
+        }
         if ![self.stage(), self.peers_stage()].contains(&Stage::Running) {
             self.failures.down_at = self.now;
         } else if self.now >= self.failures.down_at + STEADY {
@@ -194,12 +232,14 @@ impl Service {
 
     fn update_note(&mut self) {
         let (stage, unfit) = (self.stage(), self.unfit());
+        self.ours.probe = if stage == Stage::Running { self.probe() } else { Probe::Unasked };
+        self.ours.is_kept = self.kept().is_some();
         let (ours, record) = (&mut self.ours, &self.record);
         (ours.stage, ours.unfit, ours.is_failing) = (stage, unfit, self.failures.are_many());
         ours.plan.clone_from(&record.plan);
         ours.other_holder = self.outlook.holder.clone().filter(|_| !stage.may_have_mount());
         (ours.tenure, ours.peers_tenure) = (record.tenure, record.peers_tenure);
-        ours.wish = record.wish;
+        (ours.wish, ours.served_apart) = (record.wish, Some(record.served_apart));
         ours.is_restarting = self.stops_by.is_some() && stage.is_up();
         ours.awaits_restart = self.theirs.as_ref().is_some_and(|it| it.is_restarting);
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use twinvol_mirror::{Access, Asker, Command, CommandId, Notice};
-use twinvol_service::runner::{Probe, Stage, Task};
+use twinvol_mirror::{Access, Asker, Command, CommandId, Config, Notice};
+use twinvol_service::runner::{Brief, Departure, Probe, Stage, Task};
 use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
 
 use super::judge::{Judge, Scene};
@@ -19,9 +19,12 @@ pub struct Depot {
     pub ailments: [Ailments; 2],
     /// The rooms cannot hear each other there either.
     pub tills_are_cut: bool,
+    /// A third machine has the service's address.
+    pub has_stranger: bool,
     /// Each start so far.
     pub starts: Vec<(Side, Duration)>,
     pub(super) rng: Rng,
+    pub(super) broken_disks: Vec<Side>,
     rooms: [Room; 2],
     runners: [Runner; 2],
     judge: Judge,
@@ -36,7 +39,7 @@ struct Room {
     stop: Option<CommandId>,
     answer: Option<Result<(), Refusal>>,
     is_asked: bool,
-    is_handing_over: bool,
+    brief: Brief,
 }
 
 impl Depot {
@@ -54,14 +57,20 @@ impl Depot {
     pub fn serving(seed: u64, plan: Plan) -> Depot {
         let mut setup = Setup::new(seed, Layout::dense(32));
         setup.config.access = Access::Exclusive;
+        if seed >= super::SHIPPED {
+            let Config { patience, peer_patience, .. } = Config::default();
+            (setup.config.patience, setup.config.peer_patience) = (patience, peer_patience);
+        }
         let mut depot = Depot {
             pair: Pair::level_with(setup),
             judge: Judge::default(),
             plan,
             ailments: Default::default(),
             tills_are_cut: false,
+            has_stranger: false,
             starts: Vec::new(),
             rng: Rng::with_seed(seed),
+            broken_disks: Vec::new(),
             rooms: Default::default(),
             runners: Default::default(),
         };
@@ -125,8 +134,8 @@ impl Depot {
         self.runners[side] = Runner::default();
     }
 
-    /// As systemd does it: the runner, and then the daemon.
-    pub fn shut_down(&mut self, side: Side) {
+    /// Until the next boot.
+    pub fn stop_runner(&mut self, side: Side) {
         let runner = &mut self.runners[side];
         runner.report.is_leaving = true;
         if runner.has_mount() {
@@ -134,7 +143,15 @@ impl Depot {
         }
         self.until(|depot| !depot.runners[side].has_mount());
         self.tick();
-        self.run_until(Duration::from_secs(5), |depot| !depot.rooms[side].is_handing_over);
+        let (began, mut departure) = (self.pair.now(), Departure::default());
+        self.run_until(Duration::from_secs(300), |it| {
+            departure.is_due(it.pair.now() - began, &it.runners[side].report, &it.rooms[side].brief)
+        });
+    }
+
+    /// As systemd does it: the runner, and then the daemon.
+    pub fn shut_down(&mut self, side: Side) {
+        self.stop_runner(side);
         self.stop_daemon(side);
         self.lose_power(side);
     }
@@ -218,7 +235,13 @@ impl Depot {
 
     fn scene(&self) -> Scene<'_> {
         let Depot { pair: world, plan, runners, tills_are_cut, .. } = self;
-        Scene { world, plan, runners, tills_are_cut: *tills_are_cut }
+        Scene {
+            world,
+            plan,
+            runners,
+            tills_are_cut: *tills_are_cut,
+            has_stranger: self.has_stranger,
+        }
     }
 
     /// One exchange between a runner and its daemon.
@@ -235,7 +258,7 @@ impl Depot {
         self.pair.with_node(side, |node| service.poll(now, node));
         service.take_record().into_iter().for_each(|record| room.saved = record);
         let (brief, answer) = (service.brief(0), service.take_answer());
-        room.is_handing_over = brief.is_handing_over;
+        room.brief = brief;
 
         let (mut judge, report) = (std::mem::take(&mut self.judge), &self.runners[side].report);
         let order = brief.order.filter(|it| it.number != report.taken && !report.is_leaving);
@@ -249,7 +272,8 @@ impl Depot {
 
         let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
         let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
-        runner.report.probe = if brief.watches && is_probing { probe } else { Probe::Unasked };
+        let watches = brief.watches || runner.report.stage == Stage::Running;
+        runner.report.probe = if watches && is_probing { probe } else { Probe::Unasked };
         if let Some(order) = order {
             self.pair.trace(format_args!("{side}'s runner is told to {:?}", order.task));
             self.pair.coverage.count("order", &format!("{:?}", order.task));

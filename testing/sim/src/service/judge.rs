@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use twinvol_mirror::{Freshness, Rule, State};
-use twinvol_service::runner::Task;
+use twinvol_service::runner::{Probe, Stage, Task};
 use twinvol_service::{Ask, Plan, Problem};
 
 use super::runner::Runner;
@@ -18,12 +18,15 @@ const TURN: Duration = Duration::from_millis(400);
 const SETTLING: Duration = Duration::from_secs(8);
 /// A node that cannot hear the address may hope for 30 s that its peer sells.
 const ALARM: Duration = Duration::from_secs(35);
+/// A device that is not fenced is back within this, once its daemon is.
+const REATTACHING: Duration = Duration::from_secs(3);
 
 pub(super) struct Scene<'a> {
     pub(super) world: &'a World,
     pub(super) plan: &'a Plan,
     pub(super) runners: &'a [Runner; 2],
     pub(super) tills_are_cut: bool,
+    pub(super) has_stranger: bool,
 }
 
 #[derive(Default)]
@@ -31,6 +34,8 @@ pub(super) struct Judge {
     sides: [Knowledge; 2],
     /// When either runner last had a mount.
     served_at: Duration,
+    /// When either last had all of the service running.
+    sold_at: Duration,
     /// When an operator last waited for an answer.
     asked_at: Duration,
     /// Both nodes have confirmed a stop, and nobody has asked for anything since.
@@ -47,19 +52,33 @@ struct Knowledge {
     mounted_at: Duration,
     unmounted_at: Duration,
     detached_at: Duration,
+    /// When it last said that the service was stopped, and when it last did not.
+    stopped_at: Duration,
+    wanted_at: Duration,
+    /// The least and the most that it has sold apart, since the two may have agreed on who sells.
+    sold_apart: [Duration; 2],
+    /// Its daemon has given an order to start as a standby, and nothing has been mounted yet.
+    starts_as_standby: bool,
     ran_at: Duration,
     /// From an outage as long as the takeover.
     woke_at: Duration,
-    /// Its peer served when the two were last linked.
+    /// Its peer served when the two were last linked, or it has heard the address since.
     is_standby: bool,
     is_behind: bool,
     has_fenced: bool,
+    /// One for each request that may still be open, and has not stopped the service here yet.
+    yields_asked: u8,
     ask: Option<Ask>,
 }
 
 impl Scene<'_> {
     pub(super) fn hears_address(&self, side: Side) -> bool {
-        self.plan.address.is_some() && !self.tills_are_cut && self.runners[side.peer()].has_address
+        let hears_peer = !self.tills_are_cut && self.runners[side.peer()].has_address;
+        self.plan.address.is_some() && (hears_peer || self.has_stranger)
+    }
+
+    fn is_diverged(&self, side: Side) -> bool {
+        self.world.node(side).is_some_and(|node| node.status().state == State::Diverged)
     }
 
     fn is_linked(&self, side: Side) -> bool {
@@ -71,6 +90,8 @@ impl Judge {
     pub(super) fn daemon_ended(&mut self, side: Side) {
         let known = &mut self.sides[side];
         (known.started_at, known.linked_at, known.ask) = (None, None, None);
+        known.starts_as_standby = false;
+        known.sold_apart[0] = known.sold_apart[0].saturating_sub(NEWS);
     }
 
     pub(super) fn caught_up(&mut self, side: Side) {
@@ -83,6 +104,7 @@ impl Judge {
 
     pub(super) fn asked(&mut self, side: Side, ask: Ask) {
         (self.sides[side].ask, self.is_stopped) = (Some(ask), false);
+        self.sides.iter_mut().for_each(|it| it.yields_asked = 2.min(it.yields_asked + 1));
     }
 
     pub(super) fn answered(&mut self, scene: &Scene, side: Side, is_done: bool) {
@@ -120,30 +142,37 @@ impl Judge {
             "both nodes go on serving while they are linked"
         );
         let is_told = shown.iter().any(|it| matches!(it, Problem::NotServing | Problem::Stopped));
+        // Without a link, the address is all that a node has to go by.
+        let heard_at = known.address_heard_at.min(known.unlinked_at);
         assert!(
-            is_told || now < self.served_at.max(self.asked_at) + ALARM,
+            is_told || now < self.sold_at.max(known.stopped_at).max(heard_at) + ALARM,
             "nobody serves, and {side}'s health does not say so"
+        );
+        assert!(
+            [known.wanted_at, known.unlinked_at, peers.unlinked_at, peers.unmounted_at]
+                .into_iter()
+                .any(|since| now < since + SETTLING),
+            "{side} takes the service for stopped, while its linked peer serves"
         );
         match task {
             Some(Task::Start) => {
                 self.check_start(scene, side, shown);
                 // It has served last from now on, even if its power fails before its next turn.
-                self.sides[side].is_standby = false;
+                self.sides[side].starts_as_standby =
+                    std::mem::take(&mut self.sides[side].is_standby);
             }
             Some(Task::Fence) => self.check_silence(scene, side),
-            Some(Task::Yield) => assert!(now < self.asked_at + NEWS, "{side} stops unasked"),
-            Some(Task::Halt) => {
-                assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves");
-                let [ours, theirs] = [side, side.peer()]
-                    .map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at));
-                assert!(
-                    ours + NEWS > theirs
-                        || now < known.detached_at + NEWS
-                        || scene.world.connection(side).is_none(),
-                    "{side} stops, though it has served for longer than its peer"
-                );
+            Some(Task::Yield) => {
+                assert!(now < self.asked_at + NEWS, "{side} stops unasked");
+                let asked = &mut self.sides[side].yields_asked;
+                *asked = asked.checked_sub(1).expect("a request stops a seller once");
             }
+            Some(Task::Halt) => self.check_halt(scene, side),
             None => {}
+        }
+        match shown.contains(&Problem::Stopped) {
+            true => self.sides[side].stopped_at = now,
+            false => self.sides[side].wanted_at = now,
         }
         // The runner asks only now, so the answer counts from the next turn on.
         if scene.hears_address(side) {
@@ -159,6 +188,9 @@ impl Judge {
             } else {
                 known.unmounted_at = now;
             }
+            if runner.report.stage == Stage::Running {
+                self.sold_at = now;
+            }
             if runner.report.is_detached {
                 known.detached_at = now;
             }
@@ -167,16 +199,35 @@ impl Judge {
             }
         }
         let peer_has_served = now > self.sides[side.peer()].unmounted_at + NEWS;
+        let peer_asks = self.sides[side.peer()].ask.is_some();
         let known = &mut self.sides[side];
-        known.started_at.get_or_insert(now);
+        known.wanted_at = known.wanted_at.max(*known.started_at.get_or_insert(now));
         let gap = now - std::mem::replace(&mut known.ran_at, now);
         if scene.plan.takeover().is_some_and(|takeover| gap >= takeover) {
             known.woke_at = now;
         }
+        let report = &scene.runners[side].report;
+        if report.stage == Stage::Idle {
+            known.is_standby |=
+                std::mem::take(&mut known.starts_as_standby) && report.never_mounted;
+        }
         if !scene.is_linked(side) {
             known.unlinked_at = now;
+            // A peer that has stood still may bring its request to the next meeting.
+            known.yields_asked = known.yields_asked.max(peer_asks.into());
+            known.is_standby |= report.stage == Stage::Idle && report.probe == Probe::Answers;
+            if report.stage == Stage::Running {
+                known.sold_apart[0] += if gap < TURN { gap } else { Duration::ZERO };
+                known.sold_apart[1] += gap.min(NEWS);
+            }
         } else {
             known.linked_at = Some(now);
+            if now < self.served_at + NEWS || !scene.is_diverged(side) {
+                known.sold_apart[0] = Duration::ZERO;
+            }
+            if peer_has_served && now > known.unlinked_at.max(known.mounted_at) + NEWS {
+                known.sold_apart[1] = Duration::ZERO;
+            }
             // A peer that has died is still taken for linked, for a moment.
             if scene.world.node(side.peer()).is_some() {
                 known.is_standby = peer_has_served
@@ -194,6 +245,32 @@ impl Judge {
         };
     }
 
+    fn check_halt(&self, scene: &Scene, side: Side) {
+        let (now, known, peers) = (scene.world.now(), &self.sides[side], &self.sides[side.peer()]);
+        let runner = &scene.runners[side];
+        match runner.report.stage {
+            Stage::Fencing if scene.is_linked(side) => return,
+            Stage::Starting if now < self.asked_at + NEWS => return,
+            _ if known.woke_at > runner.started_at
+                && runner.report.probe == Probe::Answers
+                && !scene.is_linked(side) =>
+            {
+                return;
+            }
+            _ => assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves"),
+        }
+        let [ours, theirs] =
+            [side, side.peer()].map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at));
+        let has_lost_device = match runner.report.is_detached {
+            true => now > known.unlinked_at + REATTACHING,
+            false => scene.world.connection(side).is_none() || now < known.detached_at + TURN,
+        };
+        assert!(
+            ours + NEWS > theirs || has_lost_device,
+            "{side} stops, though it has served for longer than its peer"
+        );
+    }
+
     fn check_start(&mut self, scene: &Scene, side: Side, shown: &[Problem]) {
         let has_fenced = std::mem::take(&mut self.sides[side].has_fenced);
         let known = &self.sides[side];
@@ -202,6 +279,10 @@ impl Judge {
             assert!(
                 !scene.runners[side.peer()].has_mount() || !scene.is_linked(side.peer()),
                 "{side} starts while its linked peer serves"
+            );
+            assert!(
+                known.sold_apart[1] + NEWS * 2 >= self.sides[side.peer()].sold_apart[0],
+                "{side} starts, though its diverged peer has sold for longer"
             );
         } else if known.ask == Some(Ask::Start { force: true }) {
             return;
@@ -218,6 +299,7 @@ impl Judge {
         let wait = match known.linked_at {
             _ if !known.is_standby => Some(Duration::ZERO),
             Some(_) => plan.takeover(),
+            None if Some(known.mounted_at) >= known.started_at => plan.takeover(),
             None => plan.takeover().and(plan.alone_after()).map(|it| it * 10),
         };
         let since = known.linked_at.or(known.started_at).unwrap_or_default();

@@ -10,3 +10,6 @@ mod schedule;
 
 pub use self::depot::Depot;
 pub use self::schedule::run;
+
+/// From this seed on, the nodes have the shipped patience, and the schedules have more kinds of fault.
+pub const SHIPPED: u64 = 1_000_000_000_000;

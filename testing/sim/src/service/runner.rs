@@ -12,8 +12,11 @@ use crate::{Side, World};
 #[derive(Clone, Copy, Default)]
 pub struct Ailments {
     pub unit_fails: bool,
+    /// One unit sells, and another does not finish starting.
+    pub start_hangs: bool,
     pub mount_is_busy: bool,
     pub fence_fails: bool,
+    pub fence_is_slow: bool,
     /// It has yet to notice what becomes of its device.
     pub runner_lags: bool,
 }
@@ -47,6 +50,7 @@ impl Runner {
         };
         if task == Task::Start {
             (self.started_at, self.attached_at, self.next_sale) = (now, now, now);
+            self.report.never_mounted = true;
         }
         let longest = if rng.bool() { 200 } else { 3000 };
         self.done_at = now + Duration::from_millis(rng.u64(..longest));
@@ -61,14 +65,36 @@ impl Runner {
         ailments: Ailments,
         address_answers: bool,
     ) -> bool {
-        if matches!(self.report.stage, Stage::Starting | Stage::Running) && !ailments.runner_lags {
-            self.sell(world, side);
+        if self.report.stage == Stage::Starting && self.report.never_mounted {
+            if address_answers {
+                self.report.stage = Stage::Idle;
+                self.report.trouble = Some("the address is taken".into());
+            } else {
+                (self.report.never_mounted, self.report.kept) = (false, None);
+            }
+        }
+        // Whoever keeps the file system writes to it.
+        let is_kept = self.report.kept.is_some();
+        let writes = is_kept || matches!(self.report.stage, Stage::Starting | Stage::Running);
+        if writes
+            && !ailments.runner_lags
+            && let Err(trouble) = self.sell(world, side)
+        {
+            self.is_mounted = false;
+            if !is_kept {
+                self.fail(trouble);
+            }
+        }
+        let is_needed = self.is_mounted && ailments.mount_is_busy && !self.report.is_leaving;
+        if is_kept && !is_needed {
+            self.detach(world, side);
         }
         let now = world.now();
         self.report.served = if self.has_mount() { now - self.started_at } else { Duration::ZERO };
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {
             _ if now < self.done_at => {}
+            Stage::Fencing if ailments.fence_is_slow => {}
             Stage::Fencing => {
                 self.report.stage = Stage::Idle;
                 self.report.trouble = ailments.fence_fails.then(|| "the fence failed".into());
@@ -80,6 +106,7 @@ impl Runner {
             }
             Stage::Starting | Stage::Running if self.report.is_detached => {}
             Stage::Starting | Stage::Running if ailments.unit_fails => self.fail("the unit failed"),
+            Stage::Starting if ailments.start_hangs => self.has_address = true,
             Stage::Starting | Stage::Running => {
                 (self.report.stage, self.has_address) = (Stage::Running, true)
             }
@@ -88,22 +115,24 @@ impl Runner {
                 self.report.trouble = Some("the mount is busy".into());
             }
             Stage::Stopping => {
-                if world.node(side).is_some() {
-                    world.leave(side);
+                (self.report.stage, self.has_address) = (Stage::Idle, false);
+                match is_needed {
+                    true => self.report.kept = Some("the mount is busy".into()),
+                    false => self.detach(world, side),
                 }
-                world.end_process(side);
-                let report =
-                    Report { stage: Stage::Idle, is_detached: false, ..self.report.clone() };
-                *self = Runner {
-                    report,
-                    sales: self.sales,
-                    heard_at: self.heard_at,
-                    ..Runner::default()
-                };
             }
             Stage::Idle => {}
         }
         false
+    }
+
+    fn detach(&mut self, world: &mut World, side: Side) {
+        if world.node(side).is_some() {
+            world.leave(side);
+        }
+        world.end_process(side);
+        (self.report.is_detached, self.report.kept) = (false, None);
+        (self.is_mounted, self.sale) = (false, None);
     }
 
     fn fail(&mut self, trouble: &str) {
@@ -112,7 +141,7 @@ impl Runner {
     }
 
     /// A write connects again by itself, as the same process.
-    fn sell(&mut self, world: &mut World, side: Side) {
+    fn sell(&mut self, world: &mut World, side: Side) -> Result<(), &'static str> {
         let (now, is_connected) = (world.now(), world.connection(side).is_some());
         let outcome = self.sale.and_then(|sale| world.take_outcome(sale));
         if outcome.is_some() || !is_connected {
@@ -120,11 +149,11 @@ impl Runner {
         }
         match outcome {
             Some(Ok(_)) => (self.is_mounted, self.sales) = (true, self.sales + 1),
-            Some(Err(RequestError::Fenced)) => return self.fail("the device was fenced"),
+            Some(Err(RequestError::Fenced)) => return Err("the device was fenced"),
             Some(Err(_)) if is_connected && !world.is_stopping(side) => {
-                return self.fail("the file system has failed");
+                return Err("the file system has failed");
             }
-            Some(Err(_)) if !self.is_mounted => return self.fail("cannot open the volume"),
+            Some(Err(_)) if !self.is_mounted => return Err("cannot open the volume"),
             Some(Err(_)) | None => {}
         }
         self.report.is_detached =
@@ -138,5 +167,6 @@ impl Runner {
             self.sale = Some(world.start_write(side, block));
             self.next_sale = now + Duration::from_secs(1 + self.sales % 4);
         }
+        Ok(())
     }
 }

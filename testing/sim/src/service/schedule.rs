@@ -53,6 +53,20 @@ const FAULTS: &[(&str, Step)] = &[
     ("force", |depot, side| depot.begin_asking(side, Ask::Start { force: true })),
 ];
 
+const LATER_FAULTS: &[(&str, Step)] = &[
+    ("start hangs", |depot, side| depot.ailments[side].start_hangs = true),
+    ("stranger", |depot, _| depot.has_stranger = true),
+    ("disk fails", |depot, side| {
+        depot.pair.break_disk(side);
+        depot.broken_disks.push(side);
+    }),
+    ("disk hangs", |depot, side| {
+        depot.pair.hang_disk(side, true);
+        linger(depot, 20_000);
+        depot.pair.hang_disk(side, false);
+    }),
+];
+
 const REPAIRS: &[(&str, Step)] = &[
     ("heal", |depot, _| {
         depot.pair.heal_link();
@@ -60,7 +74,13 @@ const REPAIRS: &[(&str, Step)] = &[
     }),
     ("boot", Depot::start),
     ("boot the other", |depot, side| depot.start(side.peer())),
-    ("mend", |depot, _| depot.ailments = Default::default()),
+    ("mend", |depot, _| {
+        (depot.ailments, depot.has_stranger) = Default::default();
+        for side in std::mem::take(&mut depot.broken_disks) {
+            depot.stop_daemon(side);
+            depot.start(side);
+        }
+    }),
 ];
 
 pub fn run(seed: u64, trace: bool) -> Coverage {
@@ -77,7 +97,8 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
     depot.pair.trace(format_args!("{:?}", depot.plan));
     // On a long link the two nodes' notes cross.
     depot.pair.set_link_latency(Duration::from_micros(if rng.bool() { 300 } else { 8000 }));
-    let faults = Vec::from_iter(FAULTS.iter().filter(|_| rng.u8(..5) < 2));
+    let later = LATER_FAULTS.iter().filter(|_| seed >= super::SHIPPED);
+    let faults = Vec::from_iter(FAULTS.iter().chain(later).filter(|_| rng.u8(..5) < 2));
     for _ in 0..rng.u8(10..40) {
         let fault = rng.choice(&faults).copied().filter(|_| rng.bool());
         let (name, step) = fault.or(rng.choice(REPAIRS)).expect("there are repairs");

@@ -57,6 +57,14 @@ fn random_faults_break_no_promise_of_the_service() {
 }
 
 #[test]
+fn nor_do_faults_of_disks_and_units_with_the_shipped_patience() {
+    let report =
+        runner::run(service::SHIPPED..service::SHIPPED + 200, 4, |seed| service::run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --service"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
 fn a_standby_may_start_in_the_very_turn_in_which_the_address_first_answers() {
     service::run(940_000_343, false);
 }
@@ -408,4 +416,188 @@ fn a_stop_on_a_standby_that_is_cut_off_never_reaches_the_seller() {
     depot.pair.heal_link();
     assert_nothing_starts(&mut depot, 20);
     assert_eq!((depot.sellers(), depot.problems(B)), (vec![A], vec![]));
+}
+
+fn isolate(depot: &mut Depot) {
+    depot.pair.cut_link();
+    depot.tills_are_cut = true;
+}
+
+#[test]
+fn a_stop_whose_node_dies_before_it_is_confirmed_does_not_disarm_the_standby() {
+    let mut depot = depot();
+    depot.pair.set_link_latency(Duration::from_millis(8));
+    depot.begin_asking(B, Ask::Stop);
+    depot.until(|it| it.problems(B) == [Problem::Stopped]);
+    depot.pair.cut_link();
+    depot.lose_power(B);
+    assert_starts(&mut depot, A, 0..10);
+    depot.pair.heal_link();
+    depot.start(B);
+    depot.run_for(20);
+    depot.lose_power(A);
+    assert_starts(&mut depot, B, 29..32);
+}
+
+#[test]
+fn a_start_that_the_address_refuses_leaves_no_divergence_and_no_claim() {
+    for is_news_to_the_daemon in [false, true] {
+        let mut depot = Depot::serving(1, Plan { takeover_seconds: None, ..Depot::usual_plan() });
+        isolate(&mut depot);
+        depot.tills_are_cut = is_news_to_the_daemon;
+        depot.run_for(10);
+        depot.tills_are_cut = false;
+        depot.ask(B, Ask::Start { force: true }).unwrap_err();
+        assert_eq!(depot.pair.status(B).changed_blocks, 0);
+        depot.lose_power(A);
+        assert_nothing_starts(&mut depot, 700);
+    }
+}
+
+#[test]
+fn a_former_seller_that_has_heard_the_address_is_a_standby() {
+    let mut depot = Depot::serving(1, Plan { takeover_seconds: None, ..Depot::usual_plan() });
+    depot.pair.cut_link();
+    depot.lose_power(A);
+    depot.run_for(5);
+    depot.ask(B, Ask::Start { force: true }).unwrap();
+    depot.start(A);
+    depot.run_for(20);
+    depot.lose_power(B);
+    assert_nothing_starts(&mut depot, 700);
+}
+
+#[test]
+fn after_a_blackout_the_diverged_node_that_has_sold_for_longer_starts() {
+    let mut depot = depot();
+    isolate(&mut depot);
+    assert_starts(&mut depot, B, 30..32);
+    depot.run_for(20);
+    black_out(&mut depot);
+    depot.pair.heal_link();
+    Side::BOTH.into_iter().for_each(|side| depot.start(side));
+    assert_starts(&mut depot, A, 0..6);
+}
+
+#[test]
+fn a_restart_of_its_daemon_just_as_two_sellers_meet_does_not_stop_the_earlier() {
+    let mut depot = depot();
+    isolate(&mut depot);
+    assert_starts(&mut depot, B, 30..32);
+    depot.stop_daemon(A);
+    depot.run_for(2);
+    depot.ailments[A].runner_lags = true;
+    depot.pair.heal_link();
+    depot.start(A);
+    depot.until(|it| it.pair.both_are(State::Diverged));
+    depot.run_for(1);
+    depot.ailments[A].runner_lags = false;
+    assert_nothing_starts(&mut depot, 20);
+    assert_eq!(depot.sellers(), [A]);
+}
+
+#[test]
+fn a_second_restart_does_not_make_a_seller_forget_its_outage() {
+    let mut depot = without_address();
+    depot.pair.cut_link();
+    depot.kill_daemon(A);
+    assert_starts(&mut depot, B, 30..32);
+    for _ in 0..2 {
+        depot.kill_daemon(A);
+        depot.run_for(5);
+        depot.start(A);
+        depot.run_for(10);
+    }
+    depot.pair.heal_link();
+    assert_nothing_starts(&mut depot, 20);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
+fn a_seller_that_wakes_in_a_cut_and_finds_its_address_taken_stops() {
+    let mut depot = depot();
+    isolate(&mut depot);
+    depot.pause_daemon(A, true);
+    assert_starts(&mut depot, B, 30..32);
+    depot.pause_daemon(A, false);
+    depot.tills_are_cut = false;
+    assert_nothing_starts(&mut depot, 5);
+    assert_eq!(depot.sellers(), [B]);
+    assert_nothing_starts(&mut depot, 100);
+}
+
+#[test]
+fn a_fence_is_called_off_when_the_link_returns() {
+    let plan = Plan { takeover_seconds: Some(5), has_fence: true, ..Plan::default() };
+    let mut depot = Depot::serving(1, plan);
+    depot.ailments[B].fence_is_slow = true;
+    depot.pair.cut_link();
+    depot.run_for(10);
+    depot.pair.heal_link();
+    depot.run_for(10);
+    depot.ailments[B].fence_is_slow = false;
+    assert_nothing_starts(&mut depot, 30);
+    assert_eq!(depot.sellers(), [A]);
+}
+
+#[test]
+fn a_move_that_hangs_is_critical_and_can_be_called_off() {
+    for (ask, sellers) in [(Ask::Move("a".into()), vec![A]), (Ask::Stop, vec![])] {
+        for first in Side::BOTH {
+            let mut depot = depot();
+            depot.ailments[B].start_hangs = true;
+            depot.begin_asking(first, Ask::Move("b".into()));
+            depot.run_for(35);
+            assert_eq!(Side::BOTH.map(|it| depot.problems(it)), [[Problem::NotServing]; 2]);
+            depot.ask(first.peer(), ask.clone()).unwrap();
+            assert_nothing_starts(&mut depot, 60);
+            assert_eq!(depot.sellers(), sellers);
+        }
+    }
+}
+
+#[test]
+fn a_seller_that_shuts_down_waits_until_the_standby_has_its_sales() {
+    let mut depot = depot();
+    depot.pair.limit_resync(Some(4096));
+    depot.pair.cut_link();
+    depot.run_for(60);
+    depot.pair.heal_link();
+    depot.until(|it| it.pair.both_are(State::Resyncing));
+    depot.shut_down(A);
+    depot.run_for(8);
+    assert_eq!((depot.sellers(), depot.problems(B)), (vec![B], vec![]));
+}
+
+#[test]
+fn another_machine_with_the_address_is_critical_and_refuses_a_move() {
+    let mut depot = depot();
+    depot.has_stranger = true;
+    depot.run_for(3);
+    assert_eq!(Side::BOTH.map(|it| depot.problems(it)), [[Problem::Unreachable]; 2]);
+    move_to_b(&mut depot).unwrap_err();
+    assert_nothing_starts(&mut depot, 10);
+    assert_eq!(depot.sellers(), [A]);
+}
+
+#[test]
+fn a_service_whose_file_system_is_still_in_use_starts_again_only_there() {
+    let mut depot = depot();
+    (depot.ailments[A].mount_is_busy, depot.ailments[A].unit_fails) = (true, true);
+    depot.run_for(100);
+    depot.until(|it| it.problems(A) == [Problem::NotServing, Problem::Unsafe]);
+    assert!(depot.starts.iter().all(|it| it.0 == A));
+    depot.ailments[A].unit_fails = false;
+    depot.until(|it| it.sellers() == [A]);
+}
+
+#[test]
+fn a_move_fails_once_its_target_cannot_start_any_more() {
+    let mut depot = depot();
+    depot.ailments[B].start_hangs = true;
+    depot.begin_asking(A, Ask::Move("b".into()));
+    depot.until(|it| it.starts.len() == 2);
+    depot.stop_runner(B);
+    depot.until(|it| it.sellers() == [A]);
+    assert_nothing_starts(&mut depot, 60);
 }
