@@ -1,20 +1,26 @@
 # T22: Sales stop after a burst
 
-Status: open
+Status: fixed
 Found by: an independent test of the store under load.
 
 ## How it showed
 
-No write was answered for 2 to 24 s.
+No write was answered for 2 to 24 s, some seconds after the load had fallen. A diverged pair parted over it (K4). The checks missed it because the sweep is quick on tmpfs, and no test let a load fall beside a slow sweep.
 
 ## Cause
 
-The log's limit falls with the load, below what the log holds, and the least ration uses up the rest before the lap ends.
+The log's limit fell with the load, below what the log held. The least ration then used up the rest before the lap ended.
 
 ## Fix
 
-`experiments/log-keeps-its-length.patch` lets the length fall only as zones come free, and rationed writes grow the log beyond it. In its model, a stop of over 90 ticks became one of at most 5. Two things keep it out. A log that cannot grow still stops for 99 ticks. And `breaking_any_rule_of_the_paged_store_fails_the_model` no longer finds a seed that notices `VisitOnlyWhatIsSettled`, which needs a case of its own. The patch's first test passes without the fix too. It has not run on a real disk.
+The log's length falls only as zones come free, and rationed writes may grow the log beyond it. They get half of what the sweep moves. If the log cannot grow, they get its spare room evenly over the rest of the lap.
+
+The first attempt gave three times the spare room for each block still to move. That falls with the square of what is left, and a log that could not grow still stopped for 99 ticks of the model.
 
 ## Test
 
-T22 in `testing/open-bugs/scripts.txt`, expected to fail.
+`crates/store/src/tests/bursts.rs`. Its first test passes without the fix too, and guards the shrinking of the log. On the real disk, the longest wait was 33 ms for one node, and 54 ms for a diverged pair, which no longer parted.
+
+## Cost
+
+After a burst the log can be twice as long, still within a fifth of the free space.

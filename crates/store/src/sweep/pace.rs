@@ -33,6 +33,8 @@ const LEAST_BURST_BLOCKS: f64 = 32.0;
 const FOLLOWED_OF_CROWDS: f64 = 1.0 / 16.0;
 const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
+/// With the log at its length, writes get this much of what the sweep moves, so that it catches up.
+const SHARE_WHEN_FULL: f64 = 0.5;
 const LEAST_SLEEP: Duration = Duration::from_millis(20);
 
 /// In blocks.
@@ -62,10 +64,13 @@ pub(crate) struct Pace {
     arrears: f64,
     /// How many segments are due.
     pub(crate) credit: f64,
-    /// What the log may grow to.
-    pub(crate) limit: u64,
+    /// The length that rationing keeps the log to.
+    length: u64,
     /// What of that is left for data.
     pub(crate) headroom: u64,
+    /// What rationed writes may make it grow to, and what of that is left.
+    pub(crate) limit: u64,
+    spare: u64,
     most_kept: u64,
     pub(crate) lap: u64,
     /// From 0 while the log has room, to 1 when it is full.
@@ -114,12 +119,16 @@ impl Pace {
 
         let (lag, reserve) = (self.lag as u64, paging.record_reserve_blocks);
         let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
-        self.limit = (base + 3 * lag).min(possible);
-        let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
-        self.lap = ((base - reserve) / 8 * 7).max(self.short_lap()).min(capacity / 8 * 7).max(1);
-        self.headroom = capacity.saturating_sub(used);
+        // The lag falls with the load. The length follows only as the sweep frees what the log holds.
         let for_backlog = if used + reserve > base { 2 * used + reserve } else { 0 };
-        self.most_kept = (self.limit + 3 * lag).max(for_backlog);
+        self.length = (base + 3 * lag).max(self.length.min(for_backlog)).min(possible);
+        self.limit = (self.length + self.length.saturating_sub(base)).min(possible);
+        self.spare = self.limit.max(log.reserved).saturating_sub(reserve + used);
+        let capacity = self.length.max(log.reserved).saturating_sub(reserve).max(1);
+        let for_load = self.short_lap().min(capacity / 2);
+        self.lap = ((base - reserve).min(capacity) / 8 * 7).max(for_load).max(1);
+        self.headroom = capacity.saturating_sub(used);
+        self.most_kept = (self.length + 3 * lag).max(for_backlog);
         let wanted = (capacity - self.lap).min(capacity / 2) as f64 / 2.0;
         self.pressure = (1.0 - self.headroom as f64 / wanted.max(1.0)).max(0.0);
 
@@ -208,7 +217,8 @@ impl Pace {
     /// It may take a whole lap to free any of the log. So under pressure, writes get what is left at
     /// the rate at which the lap goes on, and do not use it up and then all stop.
     pub(crate) fn moved(&mut self, blocks: usize, puts: u64) {
-        let share = (3.0 * self.headroom as f64 / puts.max(1) as f64).max(1.0 / 16.0);
+        let per_put = |room: u64| room as f64 / puts.max(1) as f64;
+        let share = (3.0 * per_put(self.headroom)).max(SHARE_WHEN_FULL).min(per_put(self.spare));
         self.ration = (self.ration + blocks as f64 * share).min(MOST_RATION);
     }
 

@@ -1,5 +1,6 @@
 //! The store by itself, on a disk in memory.
 
+mod bursts;
 mod conversion;
 mod damage;
 mod disk;

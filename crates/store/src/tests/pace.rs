@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::rig::{Rig, data};
-use crate::disk::{File, Op};
 use crate::{Geometry, Mark, Room, Tuning};
 
 const ALL: Range<u32> = 0..160_000;
@@ -48,18 +47,7 @@ impl LivedIn {
             rig.store.write(rig.store.contents().volume(), block, data(self.ticks), Mark::Common);
             self.written.insert(block, self.ticks);
         }
-        let is_dear = |op: &Op| matches!(op, Op::Read { file: File::Log, .. });
-        let mut reads_left = READS_PER_TICK;
-        for _ in 0..8 {
-            rig.poll();
-            while let Some(index) =
-                rig.outstanding.iter().position(|it| reads_left > 0 || !is_dear(&it.1))
-            {
-                reads_left -= usize::from(is_dear(&rig.outstanding[index].1));
-                rig.complete(index);
-            }
-        }
-        rig.now += TICK;
+        rig.tick_on_slow_disk(TICK, READS_PER_TICK, |_| {});
     }
 
     fn scattered_puts(&self) -> usize {

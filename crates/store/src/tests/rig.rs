@@ -103,6 +103,27 @@ impl Rig {
         }
     }
 
+    /// The disk has time for only so many of the sweep's reads of the log. `act` comes before each poll.
+    pub(super) fn tick_on_slow_disk(
+        &mut self,
+        tick: Duration,
+        mut reads_left: usize,
+        mut act: impl FnMut(&mut Rig),
+    ) {
+        let is_dear = |op: &Op| matches!(op, Op::Read { file: File::Log, .. });
+        for _ in 0..8 {
+            act(self);
+            self.poll();
+            while let Some(index) =
+                self.outstanding.iter().position(|it| reads_left > 0 || !is_dear(&it.1))
+            {
+                reads_left -= usize::from(is_dear(&self.outstanding[index].1));
+                self.complete(index);
+            }
+        }
+        self.now += tick;
+    }
+
     /// Asks in each turn. It fails if the store goes to sleep meanwhile, or spins.
     pub(super) fn wait_for<T>(&mut self, mut ask: impl FnMut(&mut Store) -> Option<T>) -> T {
         let until = self.now + Duration::from_secs(5);

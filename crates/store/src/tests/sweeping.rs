@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use super::disk::written_by;
 use super::rig::{Rig, data};
 use crate::disk::{File, Op};
+use crate::rules::{BROKEN, Rule};
 use crate::{
     BLOCK_BYTES, MAX_VOLUME_BYTES, Mark, NoteKey, OpenError, Record, Room, Tuning, offset_of,
 };
@@ -238,6 +240,42 @@ fn a_fetch_goes_through_the_log_while_the_sweep_settles_none_of_its_deposits() {
     assert_eq!(rig.wait_for(|store| store.settle_deposits()), (replica, (0..1).into()));
     rig.poll();
     assert!(rig.store.prefers_deposit(replica, 1));
+}
+
+/// Settling leaves the slot to the volume alone, whose newer data could then be put there.
+#[test]
+fn a_crash_finds_the_block_that_a_deposit_was_displacing() {
+    let mut rig = filled(Tuning::tiny());
+    let replica = rig.store.branch(rig.store.contents().volume());
+    let (set, blocks) = (crate::Set::Missing(replica), (0..1).into());
+    rig.store.log(Record::Edit { set, op: crate::SetOp::Union, blocks });
+    assert!(rig.has_room(1));
+    rig.store.deposit(replica, vec![(0, data(2))]);
+    rig.pass(Duration::from_millis(500));
+    rig.write([(0, 3)]);
+    rig.pass(Duration::from_millis(400));
+
+    assert_eq!(rig.store.settle_deposits(), Some((replica, (0..1).into())));
+    for _ in 0..100 {
+        rig.store.sweep.pace.credit = f64::MAX;
+        rig.poll();
+        let is_commit = |op: &Op| matches!(written_by(op), Some((File::Log, _)));
+        while let Some(index) = rig.outstanding.iter().position(|it| !is_commit(&it.1)) {
+            rig.complete(index);
+        }
+    }
+    rig.outstanding.clear();
+    rig.restart();
+    let view = rig.store.contents().load_now(&mut rig.disk, 0..1);
+    let found = crate::read_now(&mut rig.disk, view.entries(replica)).0;
+    assert!(found[0].data.as_ref().expect("it has been overwritten") == &data(1));
+}
+
+#[test]
+#[should_panic = "it has been overwritten"]
+fn a_visit_to_what_is_not_settled_is_noticed() {
+    BROKEN.set(Some(Rule::VisitOnlyWhatIsSettled));
+    a_crash_finds_the_block_that_a_deposit_was_displacing();
 }
 
 #[test]

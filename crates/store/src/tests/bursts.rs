@@ -1,0 +1,75 @@
+//! Sales after a burst of scattered writes, which the sweep takes far longer to move than it lasted.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::rig::{Rig, data};
+use crate::disk::File;
+use crate::{Geometry, Mark, Room, Tuning};
+
+const ALL: Range<u32> = 0..1 << 20;
+const TICK: Duration = Duration::from_millis(10);
+const BURST_TICKS: u32 = 50;
+const BURST_WRITES_PER_TICK: usize = 400;
+const SWEPT_PER_TICK: usize = 32;
+const SALES_PER_TICK: usize = 8;
+/// Enough for the sweep to catch up.
+const SELLING_TICKS: usize = 1500;
+
+fn store_with_log_of(max_log_blocks: u64) -> Rig {
+    let mut tuning = Tuning::default();
+    let paging = &mut tuning.paging;
+    (paging.geometry, paging.page_bytes) = (Geometry { zone_blocks: 64, cell_blocks: 8 }, 800);
+    (paging.min_log_blocks, paging.max_log_blocks) = (512, max_log_blocks);
+    (paging.record_reserve_blocks, paging.unjournaled_blocks) = (256, 256);
+    (paging.burst, paging.visit_moves) = (BURST_TICKS * TICK, 512);
+    Rig::new(ALL.end, tuning)
+}
+
+/// Returns how many of the writes were taken.
+fn tick(rig: &mut Rig, writes: usize) -> usize {
+    let mut taken = 0;
+    rig.tick_on_slow_disk(TICK, SWEPT_PER_TICK, |rig| {
+        while taken < writes && rig.store.room(1) == Room::Yes {
+            rig.store.write(rig.store.contents().volume(), rig.rng.u32(ALL), data(1), Mark::Common);
+            taken += 1;
+        }
+    });
+    taken
+}
+
+/// How many were taken in each tick.
+fn sales_after_a_burst(rig: &mut Rig, burst_ticks: u32) -> Vec<usize> {
+    (0..burst_ticks).for_each(|_| _ = tick(rig, BURST_WRITES_PER_TICK));
+    let backlog = rig.store.contents.recent.counts.puts;
+    assert!(backlog > 4 * u64::from(BURST_TICKS) * SWEPT_PER_TICK as u64, "only {backlog}");
+    (0..SELLING_TICKS).map(|_| tick(rig, SALES_PER_TICK)).collect()
+}
+
+fn longest_stop(sales: &[usize]) -> usize {
+    sales.split(|&it| it > 0).map(<[usize]>::len).max().unwrap()
+}
+
+#[test]
+fn no_sale_waits_after_a_burst_and_the_log_shrinks_again() {
+    let mut rig = store_with_log_of(1 << 24);
+    let sales = sales_after_a_burst(&mut rig, BURST_TICKS);
+    assert_eq!(sales.iter().filter(|&&it| it < SALES_PER_TICK).count(), 0);
+    rig.pass(Duration::from_secs(120));
+    let log = rig.store.contents.reserved[File::Log].len() * 64;
+    assert!(log <= 2 * rig.tuning.paging.min_log_blocks, "the log keeps {log} blocks");
+}
+
+#[test]
+fn sales_go_on_after_a_burst_that_was_itself_rationed() {
+    let sales = sales_after_a_burst(&mut store_with_log_of(1 << 24), 4 * BURST_TICKS);
+    assert!(longest_stop(&sales) <= 5, "none for {} ticks", longest_stop(&sales));
+    let sold = sales.iter().sum::<usize>();
+    assert!(sold >= SELLING_TICKS * SALES_PER_TICK / 10 * 9, "only {sold}");
+}
+
+#[test]
+fn a_log_that_cannot_grow_slows_sales_but_does_not_stop_them() {
+    let sales = sales_after_a_burst(&mut store_with_log_of(20_000), BURST_TICKS);
+    assert!(longest_stop(&sales) <= 10, "none for {} ticks", longest_stop(&sales));
+}
