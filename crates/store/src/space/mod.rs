@@ -37,6 +37,8 @@ struct Retired {
 #[derive(Default)]
 pub(crate) struct Space {
     pub(crate) usable: Units,
+    /// The file system has less than a zone left, and so may refuse even a punch.
+    pub(crate) is_disk_full: bool,
     retired: VecDeque<Retired>,
     /// In the order of [`POOLS`].
     pools: [Pool; POOLS.len()],
@@ -71,7 +73,12 @@ impl Space {
         space.withhold(contents.unmoved_units());
         space.add(&free);
         for file in File::ALL.into_iter().filter(|&it| !contents.released[it].is_empty()) {
-            let task = Task::release(file, contents.released[file].clone(), 0, contents.geometry());
+            let task = Task::release(
+                file,
+                contents.released[file].clone(),
+                (0, false),
+                contents.geometry(),
+            );
             space.pools[index_of(file)].tasks.push_back(task);
         }
         space
@@ -288,8 +295,12 @@ impl Space {
                 && let (file, units) = self.take_surplus(file)
                 && !units.is_empty()
             {
-                let task =
-                    Task::release(file, units.clone(), commits.end.block + 1, contents.geometry());
+                let task = Task::release(
+                    file,
+                    units.clone(),
+                    (commits.end.block + 1, self.is_disk_full),
+                    contents.geometry(),
+                );
                 self.pools[index].tasks.push_back(task);
                 changes.push(Change::Released(file, units));
             }

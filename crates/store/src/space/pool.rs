@@ -23,6 +23,8 @@ enum Kind {
     /// It waits until this position is vouched for.
     Release {
         logged: u64,
+        /// No punch has touched any unit but the first.
+        is_intact: bool,
     },
     Refill(Range<u64>),
 }
@@ -72,10 +74,18 @@ impl Task {
         Task { kind: Kind::Growth { is_least }, file, units, steps }
     }
 
-    pub(super) fn release(file: File, units: BlockSet, logged: u64, geometry: Geometry) -> Task {
-        let extents = extents(&units, geometry.unit_blocks(file), MAX_STEP_BLOCKS);
+    /// A refused punch may have been made in part. So with a *trial*, one block goes first.
+    pub(super) fn release(
+        file: File,
+        units: BlockSet,
+        (logged, has_trial): (u64, bool),
+        geometry: Geometry,
+    ) -> Task {
+        let extents = |most| extents(&units, geometry.unit_blocks(file), most);
+        let extents = extents(1).take(has_trial.into()).chain(extents(MAX_STEP_BLOCKS));
         let steps = extents.map(|(offset, bytes)| Op::Punch { file, offset, bytes }).collect();
-        Task { kind: Kind::Release { logged }, file, units, steps }
+        let kind = Kind::Release { logged, is_intact: has_trial };
+        Task { kind, file, units, steps }
     }
 }
 
@@ -92,6 +102,8 @@ pub(super) struct Pool {
     /// Its need is known, and no punch has failed of late.
     can_punch: bool,
     next_punch: Duration,
+    /// It doubles with each refusal, since each costs a unit.
+    punch_pause: Duration,
     pub(super) holes: VecDeque<(File, Range<u64>)>,
     next_refill: Duration,
 }
@@ -160,7 +172,8 @@ impl Pool {
     }
 
     fn can_step(&self, vouched: u64) -> bool {
-        let must_wait = |it: &Task| matches!(it.kind, Kind::Release { logged } if logged > vouched);
+        let must_wait =
+            |it: &Task| matches!(it.kind, Kind::Release { logged, .. } if logged > vouched);
         !self.is_busy && self.tasks.front().is_some_and(|it| !must_wait(it))
     }
 
@@ -208,18 +221,29 @@ impl Pool {
     pub(super) fn complete(&mut self, now: Duration, had_room: bool) -> bool {
         self.is_busy = false;
         if had_room {
+            if let Some(Task { kind: Kind::Release { is_intact, .. }, .. }) = self.tasks.front_mut()
+            {
+                (*is_intact, self.punch_pause) = (false, Duration::ZERO);
+            }
             let (is_growing, is_releasing) = (self.is_growing(), self.is_releasing());
             return self.tasks.pop_front_if(|it| !is_growing && it.steps.is_empty()).is_some()
                 && is_releasing;
         }
-        let task = self.tasks.pop_front().expect("a step was outstanding");
+        let mut task = self.tasks.pop_front().expect("a step was outstanding");
         match task.kind {
             Kind::Growth { is_least: true } => {
                 (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true)
             }
             Kind::Growth { is_least: false } => self.cautious = Some(now + 4 * RETRY_AFTER),
-            Kind::Release { .. } => {
-                (self.can_punch, self.next_punch) = (false, now + PUNCH_AGAIN_AFTER)
+            Kind::Release { is_intact, .. } => {
+                self.punch_pause = (2 * self.punch_pause).max(PUNCH_AGAIN_AFTER);
+                (self.can_punch, self.next_punch) = (false, now + self.punch_pause);
+                // All but the first come back as a finished growth: a full XFS would not reserve them again.
+                task.units.take_first(1);
+                if is_intact && !task.units.is_empty() {
+                    let (kind, steps) = (Kind::Growth { is_least: true }, VecDeque::new());
+                    self.tasks.push_front(Task { kind, steps, ..task });
+                }
             }
             // The others have their turn first: a full XFS refuses even what is reserved already.
             Kind::Refill(hole) => {

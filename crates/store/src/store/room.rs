@@ -160,6 +160,7 @@ impl Store {
     pub fn disk_has_room_for(&mut self, bytes: u64) {
         let ours = self.log_size().reserved + self.contents.free.slots();
         self.demand.obtainable_blocks = Some((bytes / BLOCK_BYTES as u64 + ours) / 5);
+        self.space.is_disk_full = bytes / (BLOCK_BYTES as u64) < self.zone_blocks();
     }
 
     /// Whether so much data would fit in an emptied store, if its files could take so much more of the

@@ -45,6 +45,24 @@ fn a_full_disk_empties_its_log_and_takes_writes_again_after_a_trim() {
     }
 }
 
+/// T45. A full XFS refuses to punch, and to reserve even what a file has already.
+#[test]
+fn room_that_the_file_system_will_not_take_back_stays_in_use() {
+    let mut rig = Rig::new(1000, Tuning::tiny());
+    rig.store.disk_has_room_for(offset_of(600));
+    let blocks = fill_the_disk(&mut rig);
+    rig.disk.cannot_punch = true;
+    rig.store.disk_has_room_for(0);
+    trim(&mut rig, 0..blocks);
+    for _ in 0..3 {
+        rig.pass(Duration::from_secs(70));
+        rig.restart();
+        rig.store.disk_has_room_for(0);
+    }
+    let free = rig.store.contents.free.slots();
+    assert!(free + 10 > blocks.into(), "{free} of {blocks} are left");
+}
+
 #[test]
 fn a_full_disk_with_slots_to_spare_takes_no_block_that_its_map_has_no_room_for() {
     let mut rig = Rig::new(1 << 30, Tuning { growth_blocks: 4000, ..Tuning::tiny() });
