@@ -68,9 +68,9 @@ impl Node {
             has_ballast: self.patience.width.is_to_blame(),
         };
         let cause = self.impatience.is_over(&turn, periods, &mut self.carriage);
-        // A follower's writes have yet to touch its disk, which may have failed unnoticed.
+        // Its disk may have failed unnoticed, while the writes waited for the peer.
         self.memory.disk_probe = match self.impatience.begins_to_run_out() {
-            _ if !session.is_some_and(Session::follows) => None,
+            _ if session.is_none() => None,
             true => Some(self.probe_disk()),
             false => self.memory.disk_probe,
         };
