@@ -194,8 +194,9 @@ impl Versions {
         }
     }
 
-    pub(crate) fn branch_snapshot(&mut self, id: CopyId) -> Option<Scratch> {
-        let version = self.whole_snapshot(id)?;
+    pub(crate) fn branch_base(&mut self, id: CopyId) -> Option<Scratch> {
+        let of_copy = || self.catalogue.get(id)?.flawless_version(self.contents());
+        let version = self.whole_snapshot(id).or_else(of_copy)?;
         Some(Scratch(self.store.branch(version)))
     }
 

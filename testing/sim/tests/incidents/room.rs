@@ -472,3 +472,28 @@ fn a_volume_is_not_emptied_for_one_that_would_not_fit() {
     pair.separate();
     assert_eq!(pair.read(B, 399), sale);
 }
+
+/// T44. Each of the copies would fit by itself.
+#[test]
+fn copies_share_their_blocks_on_a_new_disk_too() {
+    let setup = Setup { reserve_blocks: Some(200), ..Setup::new(1, Layout::dense(400)) };
+    let mut pair = Pair::level_with(setup);
+    let rewrite = |pair: &mut Pair| (0..200).for_each(|block| _ = pair.write(B, block));
+    rewrite(&mut pair);
+    for round in 0..6 {
+        pair.split_writing(A, &[round], &[round + 10]);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.resolve(A, false).unwrap();
+        pair.heal_until(State::Connected);
+    }
+    rewrite(&mut pair);
+    pair.kill(A);
+    pair.empty_disk(A);
+    pair.limit_disk(A, Some(1100));
+    pair.start(A);
+    pair.limit_resync(Some(1 << 20));
+    pair.run_for(millis(30_000));
+    assert_eq!(pair.status(A).state, State::Connected);
+    pair.separate();
+    (0..100).for_each(|block| _ = pair.write(A, block));
+}
