@@ -16,8 +16,8 @@ pub(super) struct Split {
 /// How long a node waits by default, and what may hold it up.
 type Patience = (f64, &'static [Probe]);
 const FOR_LINK: Patience =
-    (0.03, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip, Probe::Unacknowledged]);
-const FOR_PEER: Patience = (0.25, &Probe::ALL);
+    (0.7, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip, Probe::Unacknowledged]);
+const FOR_PEER: Patience = (1.0, &Probe::ALL);
 
 /// The longest comes first. A link that loses packets counts as too slow as well.
 fn patiences(cause: Cause) -> &'static [Patience] {
@@ -182,11 +182,11 @@ mod tests {
             let stalls = Vec::from_iter(spans.iter().map(|it| Stall { probe, span: it.0..it.1 }));
             explains(stalls.iter(), 10.0, cause)
         };
-        assert!(explained(Probe::Silence, &[(9.98, 10.5)], Cause::Other));
-        assert!(!explained(Probe::Silence, &[(9.0, 9.9), (10.0, 10.5)], Cause::Other));
-        assert!(!explained(Probe::Disk, &[(9.7, 10.5)], Cause::Other));
-        assert!(explained(Probe::Disk, &[(9.7, 10.5)], Cause::TooSlow));
-        assert!(!explained(Probe::Disk, &[(9.9, 10.0), (9.9, 10.0)], Cause::TooSlow));
-        assert!(explained(Probe::Disk, &[(9.7, 9.8), (9.9, 10.0)], Cause::TooSlow));
+        assert!(explained(Probe::Silence, &[(9.6, 10.5)], Cause::Other));
+        assert!(!explained(Probe::Silence, &[(7.0, 8.6), (10.0, 10.5)], Cause::Other));
+        assert!(!explained(Probe::Disk, &[(9.0, 10.5)], Cause::Other));
+        assert!(explained(Probe::Disk, &[(9.0, 10.5)], Cause::TooSlow));
+        assert!(!explained(Probe::Disk, &[(9.6, 10.0), (9.6, 10.0)], Cause::TooSlow));
+        assert!(explained(Probe::Disk, &[(8.8, 9.2), (9.6, 10.0)], Cause::TooSlow));
     }
 }
