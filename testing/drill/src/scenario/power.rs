@@ -87,7 +87,7 @@ pub(super) fn power_unattended(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.power_loss(nodes)?;
         stage.linger(0..200);
     }
-    let wrote_alone = order[0] == [other] || stage.maybe_alone_from(writer, linked) == linked;
+    let wrote_alone = order[0] == [other] || stage.last_parting(writer, linked).is_some();
     let next = if wrote_alone || stage.one_in(4) { writer } else { other };
     NODES.into_iter().for_each(|node| stage.load.write_on(node, node == next));
     if stage.one_in(2) {

@@ -149,21 +149,35 @@ impl Stage<'_> {
     /// takes to stop a node whose link is already silent.
     pub(crate) fn maybe_alone_from(&self, node: Node, linked: Time) -> Time {
         const UNDER_THE_LINK_TIMEOUT: Time = 400_000;
+        let after_loss = self.power_lost_at(node, linked).saturating_add(UNDER_THE_LINK_TIMEOUT);
+        self.last_parting(node, linked).unwrap_or(after_loss)
+    }
+
+    fn power_lost_at(&self, node: Node, after: Time) -> Time {
         let round = self.recorder.round();
-        let loss =
-            round.events.iter().find(|e| e.start > linked && e.what == What::PowerLoss(node));
-        let lost = loss.map_or(NEVER, |event| event.start);
-        let mut samples = round.samples.iter().filter(|s| s.node == node && s.start > linked);
+        let loss = round.events.iter().find(|e| e.start > after && e.what == What::PowerLoss(node));
+        loss.map_or(NEVER, |event| event.start)
+    }
+
+    /// When such a node was last seen to be mirrored, if it has parted from its peer since.
+    pub(crate) fn last_parting(&self, node: Node, linked: Time) -> Option<Time> {
+        let lost = self.power_lost_at(node, linked);
+        let round = self.recorder.round();
+        let samples = || round.samples.iter().filter(|s| s.node == node && s.end < lost);
+        let mirrored = samples().rfind(|s| {
+            s.start <= linked
+                || s.state == State::Connected
+                || (s.state == State::Diverged && s.unmirrored_blocks == Some(0))
+        });
+        let since = mirrored.map_or(linked, |it| it.start.max(linked));
         // The only writer may leave and be back between two samples.
-        let before = round.samples.iter().rfind(|s| s.node == node && s.start <= linked);
-        let has_parted = |state, times| {
-            state == State::Separated || before.is_some_and(|it| times > it.separations)
-        };
-        if samples.any(|it| it.end < lost && has_parted(it.state, it.separations)) {
+        let has_parted = samples().filter(|s| s.start > since).any(|s| {
+            s.state == State::Separated || mirrored.is_some_and(|it| s.separations > it.separations)
+        });
+        has_parted.then(|| {
             self.reach("links that timed out by themselves");
-            return linked;
-        }
-        lost.saturating_add(UNDER_THE_LINK_TIMEOUT)
+            since
+        })
     }
 
     /// Takes the power at once, and mounts what is left on the disks.
