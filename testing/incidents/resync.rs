@@ -58,7 +58,7 @@ fn resyncing(source: Side, blocks: u64) -> (Pair, Record) {
 }
 
 #[test]
-fn a_long_resync_goes_past_the_log_and_keeps_what_it_has_through_a_kill() {
+fn a_long_resync_keeps_what_it_has_through_a_kill() {
     let pair = depot().cuttable().start();
     pair.separate();
     let record = Record::written(&pair.a, 0..24_000);
@@ -66,12 +66,30 @@ fn a_long_resync_goes_past_the_log_and_keeps_what_it_has_through_a_kill() {
     pair.rejoin("resyncing");
     pair.advance_resync(&pair.b);
     pair.b.kill();
-    let log = std::fs::metadata(data_dir(&pair.b).join("log")).unwrap().len();
-    assert!(log < 8000 * BLOCK, "the log has grown to {log} bytes");
     pair.b.start();
     assert!(pair.b.count("missing_blocks") < 24_000);
     pair.limit_resync(RESUME);
     pair.assert_level(&record);
+}
+
+/// K52. A kill ends the link at once, and leaves the target no time to finish anything.
+#[test]
+fn quick_flaps_make_a_long_resync_fetch_little_twice() {
+    const BLOCKS: u64 = 60_000;
+    const FLAPS: u64 = 6;
+    let pair = depot().start();
+    pair.b.kill();
+    let record = Record::written(&pair.a, 0..BLOCKS);
+    pair.limit_resync(&["--limit", "32MiB"]);
+    pair.b.start();
+    let received = || pair.b.count("resync_bytes_received_total") / BLOCK;
+    for flap in 1..=FLAPS {
+        twinvol_rig::wait_until("more has come", || received() >= flap * 7000);
+        pair.a.kill();
+        pair.a.start();
+    }
+    pair.assert_level(&record);
+    assert!(received() <= BLOCKS + FLAPS * 512, "{} blocks came", received());
 }
 
 #[test]

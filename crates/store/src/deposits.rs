@@ -71,8 +71,6 @@ pub(crate) struct Deposits {
     refused_syncs: u64,
     /// The disk has lacked room. The log knows how to wait for that, so it takes all until the next start.
     pub(crate) is_refused: bool,
-    /// The owner has yet to hear of it.
-    pub(crate) were_forfeited: bool,
 }
 
 impl Deposits {
@@ -226,7 +224,6 @@ impl Deposits {
     /// Those that are being written, or that a visit has, give their slots back when that ends.
     pub(crate) fn forfeit(&mut self, space: &mut Space) {
         give_back(std::mem::take(&mut self.waiting).into_values(), space);
-        self.were_forfeited |= self.count > 0;
         (self.series, self.count, self.verdict) = Default::default();
     }
 

@@ -98,7 +98,7 @@ fn schedules_keep_every_promise_with_snapshots() {
 }
 
 #[test]
-fn schedules_keep_every_promise_when_fetched_blocks_go_past_the_log() {
+fn schedules_keep_every_promise_when_the_store_is_eager_for_deposits() {
     run_some_of_each_kind(DEPOSIT_SEEDS.start);
 }
 

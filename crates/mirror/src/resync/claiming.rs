@@ -30,11 +30,6 @@ impl Claiming {
         self.next.is_none()
     }
 
-    /// These have come, though they may count as missing for a moment yet.
-    pub(super) fn arrived(&mut self, blocks: &[u32]) {
-        self.awaited.retain(|last| !blocks.contains(last));
-    }
-
     pub(super) fn is_due(&mut self, versions: &Versions, version: VersionId) -> bool {
         let missing = versions.set(Set::Missing(version));
         while self.awaited.pop_front_if(|last| !missing.contains(*last)).is_some() {}

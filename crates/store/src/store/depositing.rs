@@ -64,14 +64,8 @@ impl Store {
         are_due
     }
 
-    /// Some deposits of this fetch will never be settled. Their blocks are still missing.
-    pub fn has_forfeited(&self) -> bool {
-        self.deposits.were_forfeited
-    }
-
     /// The fetch is over, so what has yet to be settled never will be.
     pub fn end_deposits(&mut self) {
         self.deposits.forfeit(&mut self.space);
-        self.deposits.were_forfeited = false;
     }
 }

@@ -103,7 +103,6 @@ impl Store {
             self.sweep.cells_wanted(),
             self.is_making_room(),
             self.space.is_tight(),
-            self.deposits.were_forfeited,
         )
     }
 

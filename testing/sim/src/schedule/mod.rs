@@ -31,7 +31,7 @@ pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
 /// From this seed on, they also have discards and allocated zeros, and only every third has that map.
 pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
 
-/// In these, fetched blocks go past the log, however few they are. Every other has snapshots too.
+/// In these, a store would take deposits however few they are. Every other has snapshots too.
 pub const DEPOSIT_SEEDS: Range<u64> = 13_000_000_000_000..14_000_000_000_000;
 
 /// From this seed on, the only writer is impatient too, and some links lose packets.
