@@ -242,8 +242,14 @@ fn a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown() {
     assert_eq!(warning(&pair.a), None);
     assert_mentions(&pair.a.run("health", &[]).stdout, &format!("{id} pins"));
 
-    let room = pair.a.status()["space"]["room_bytes"].as_u64().unwrap();
-    tool("fallocate", &["-l", &(room - 60 * MIB).to_string(), text(&disk.join("other"))]);
+    // After a burst, more than is to be left can be inside the store's files.
+    let mut surplus = 0;
+    twinvol_rig::wait_until("the file system has the surplus", || {
+        surplus = pair.a.status()["space"]["room_bytes"].as_u64().unwrap() - 60 * MIB;
+        let found = rustix::fs::statvfs(disk.join("a")).unwrap();
+        found.f_bavail * found.f_frsize > surplus
+    });
+    tool("fallocate", &["-l", &surplus.to_string(), text(&disk.join("other"))]);
     assert_mentions(&warning(&pair.a).unwrap(), "export --copy");
     Record::written(&pair.a, 0..8 * MIB / BLOCK);
     assert_mentions(&warning(&pair.a).unwrap(), "at the rate so far");
