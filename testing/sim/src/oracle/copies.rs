@@ -288,9 +288,17 @@ impl Oracle {
             (Command::Verify(_), Some(Ok(Answer::Verified(found)))) => {
                 let damage = self.damage.iter().filter(|damage| !damage.is_gone);
                 let damaged = BTreeSet::from_iter(damage.map(|damage| damage.block));
+                // Reads of such a copy show whether it may have those holes.
+                let lists_holes = |(id, image): (&CopyId, &Image)| {
+                    self.nodes.iter().any(|it| match it.listed.get(id) {
+                        Some(Listed::Doubt) => image.lists_holes,
+                        listed => listed == Some(&Listed::WithHoles),
+                    })
+                };
+                let has_holes = !self.damage.is_empty() || self.copies.iter().any(lists_holes);
                 assert!(
                     found.differing_blocks <= damaged.len() as u64
-                        && (found.damaged_copy_blocks == 0 || !self.damage.is_empty()),
+                        && (found.damaged_copy_blocks == 0 || has_holes),
                     "a level pair differs: {found:?}"
                 );
             }

@@ -292,8 +292,12 @@ impl Oracle {
             times.min().unwrap_or(0).saturating_sub(CLOCK_LEADS[Side::B]);
         let has_loss = !status.losses.is_empty();
         lesser!(
-            (!has_loss && status.possible_losses.is_empty()) || self.may_report_a_loss(),
+            !has_loss || self.may_report_a_loss(),
             "{side} reports a loss, but nobody replaced a disk"
+        );
+        lesser!(
+            status.possible_losses.is_empty() || self.may_report_a_loss(),
+            "{side} reports a possible loss, but nobody replaced a disk"
         );
         let (watched, link_began) = (&self.nodes[side], self.link.began);
         let mut known = watched.disk.known.clone();

@@ -311,13 +311,14 @@ fn heard_of_one_sale_among_many(goes_back: bool) -> Pair {
 #[test]
 fn a_heard_of_sale_that_went_with_a_restore_is_reported_after_the_history_has_turned_over() {
     let pair = heard_of_one_sale_among_many(true);
-    assert_eq!(Side::BOTH.map(|side| pair.status(side).losses.len()), [1, 1]);
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).possible_losses.len()), [1, 1]);
 }
 
-/// Open bug N57. No bounded record tells this run from the one above, but a possible loss would be true of both.
+/// N57. No bounded record tells this run from the one above, so both are a possible loss. The oracle
+/// knows more than the nodes can, and objects.
 #[test]
-#[should_panic(expected = "reports a loss, but nobody replaced a disk")]
-fn a_heard_of_sale_that_its_seller_has_only_forgotten_is_reported_too() {
+#[should_panic(expected = "reports a possible loss, but nobody replaced a disk")]
+fn a_heard_of_sale_that_its_seller_has_only_forgotten_is_no_certain_loss() {
     heard_of_one_sale_among_many(false);
 }
 

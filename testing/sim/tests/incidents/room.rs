@@ -306,7 +306,7 @@ fn what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_aga
 }
 
 #[test]
-fn to_ask_a_new_disk_for_them_in_vain_is_no_loss_and_no_bar_to_a_promotion() {
+fn to_ask_a_new_disk_for_them_in_vain_is_a_loss_but_no_bar_to_a_promotion() {
     for promotes in [false, true] {
         let (mut pair, copy, losers) = with_a_shrunk_copy(15);
         pair.limit_resync(Some(0));
@@ -325,9 +325,53 @@ fn to_ask_a_new_disk_for_them_in_vain_is_no_loss_and_no_bar_to_a_promotion() {
         pair.run_for(millis(1000));
         for side in Side::BOTH {
             assert_eq!(pair.read_copy(side, copy, 2), losers[2]);
-            assert!(promotes || pair.status(side).losses.is_empty());
+            let losses = pair.status(side).losses;
+            let listed = crate::copies(&pair, side).into_iter().find(|it| it.id == copy).unwrap();
+            assert!(losses.len() == 1 && losses[0].blocks >= Some(listed.unreadable_blocks));
         }
     }
+}
+
+/// K10. The second node takes the keeper's death for a cut.
+#[test]
+fn what_a_copy_gives_up_after_its_keeper_has_died_is_a_loss_and_fails_verify() {
+    let (mut pair, _, _) = with_a_copy(17);
+    pair.empty_disk(A);
+    pair.run_for(millis(3000));
+    overwrite_on_a_full_disk(&mut pair, B);
+    pair.limit_disk(B, None);
+    pair.start(A);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(3000));
+    for side in Side::BOTH {
+        let (gone, losses) = (only_copy(&pair, side).unreadable_blocks, pair.status(side).losses);
+        assert!(gone > 1 && losses.len() == 1 && losses[0].blocks >= Some(gone), "{losses:?}");
+        let answer = pair.command(side, twinvol_mirror::Command::Verify(0..u32::MAX));
+        let Ok(twinvol_mirror::Answer::Verified(found)) = answer else { panic!("{answer:?}") };
+        assert_eq!(found.damaged_copy_blocks, gone);
+    }
+}
+
+#[test]
+fn a_shrunk_copy_gives_up_no_more_once_its_keepers_disk_is_known_to_be_out() {
+    let mut pair = Pair::level_with(Setup { reserve_blocks: Some(4), ..crate::tight(18) });
+    (0..32).for_each(|block| _ = pair.write(A, block));
+    pair.split_writing(A, &[1], &[2]);
+    heal_until_both_versions_are_whole(&mut pair);
+    let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
+    pair.heal_until(State::Connected);
+    pair.limit_disk(B, Some(0));
+    (0..31).for_each(|block| _ = pair.try_write(B, block));
+    pair.run_for(millis(3000));
+    assert!(only_copy(&pair, B).unreadable_blocks > 0);
+    pair.break_disk(A);
+    _ = pair.try_write(B, 0);
+    pair.run_for(millis(3000));
+    pair.limit_disk(B, None);
+    pair.run_for(millis(3000));
+    pair.write(B, 31);
+    pair.run_for(millis(100));
+    assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
 }
 
 fn advice_on_the_copy(pair: &Pair, side: Side) -> String {
