@@ -290,6 +290,29 @@ fn a_backup_that_is_copied_without_its_times_is_recognised() {
     });
 }
 
+/// K16. Such small inodes have no room for a birth time.
+#[test]
+fn a_backup_is_recognised_on_a_file_system_without_birth_times() {
+    wait_for_turn();
+    let image = tempfile::NamedTempFile::new().unwrap();
+    tool("mkfs.ext4", &["-q", "-I", "128", text(image.path()), "1G"]);
+    let disk = Mount::new(image.path());
+    let data = disk.join("data");
+    let depot = depot().config("peer_search = '100ms'");
+    let pair = crate::failed_disk::with_data_in(depot, Side::B, &data);
+    let mut record = Record::written(&pair.b, 0..10);
+    let places = [(&data, "data"), (&pair.b.settings.dir, "directory")];
+    pair.nodes().iter().for_each(|node| node.stop());
+    places.iter().for_each(|(place, backup)| copy_dir(place, &pair.scratch().join(backup)));
+    pair.b.start();
+    record.write(&pair.b, 0..10);
+    pair.b.stop();
+    std::thread::sleep(A_WHILE);
+    places.iter().for_each(|(place, backup)| copy_dir(&pair.scratch().join(backup), place));
+    pair.b.start();
+    assert_critical(&pair.b, "OLD_DISK");
+}
+
 fn written_files() -> impl Iterator<Item = String> {
     std::iter::once("memo".into()).chain(store_files().map(|name| format!("data/{name}")))
 }

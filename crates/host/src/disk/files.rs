@@ -41,8 +41,10 @@ pub fn changed_at(metadata: &fs::Metadata) -> Duration {
     Duration::new(seconds.unwrap_or(0), nanos.unwrap_or(0))
 }
 
-fn home(blocks: u64, sealed: Option<Duration>) -> u64 {
-    blocks ^ sealed.and_then(nanos).unwrap_or(0).rotate_left(16)
+/// No copy has the seal's time, so that is enough on a file system without birth times.
+fn home(blocks: Option<u64>, sealed: Option<Duration>) -> Option<u64> {
+    let sealed = sealed.and_then(nanos).map(|it| it.rotate_left(16));
+    blocks.into_iter().chain(sealed).reduce(|blocks, sealed| blocks ^ sealed)
 }
 
 /// A write sets both of a file's times. A restore then sets one of them back.
@@ -219,7 +221,7 @@ impl Files {
     /// See [`Config::home`](twinvol_mirror::Config::home). The device's number is left out, since
     /// a reboot may change it. An inode's number is soon used again, so it needs the birth time.
     pub fn home(&self) -> Option<u64> {
-        self.kept_home.or_else(|| Some(home(identity_of(self.get(File::Blocks))?, self.sealed)))
+        self.kept_home.or_else(|| home(identity_of(self.get(File::Blocks)), self.sealed))
     }
 
     /// They are known to be the files that had this home, whatever the seal shows.
@@ -232,7 +234,7 @@ impl Files {
         let sealed = changed_at(&directory.join(SEAL).symlink_metadata().ok()?);
         let blocks = directory.join(File::Blocks.name());
         let read = |mark: &mut [u8]| rustix::fs::getxattr(&blocks, STANDS_FOR, mark);
-        Some(home(identity(&blocks.metadata().ok()?, read)?, Some(sealed)))
+        home(identity(&blocks.metadata().ok()?, read), Some(sealed))
     }
 
     pub fn get(&self, file: File) -> &fs::File {

@@ -13,10 +13,10 @@ use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writi
 use twinvol_mirror::{Node, SaveId};
 
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
-use super::times::{SLACK, TICKS, is_after, touched, written_at};
+use super::times::{SLACK, TICKS, is_after, is_from, touched, written_at};
 use super::word::Word;
 use crate::directory::sync_directory;
-use crate::disk::{birth, changed_at};
+use crate::disk::birth;
 use crate::units::unix_time;
 
 /// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
@@ -29,8 +29,8 @@ pub struct MemoFile {
     file: Option<Arc<File>>,
     /// The least for the next write.
     sequence: u64,
-    /// The file system's clock, as on another machine, is ahead of ours. `None` until a write shows.
-    is_clock_ahead: Option<bool>,
+    /// The file system's clock, as on another machine, is ahead of ours or far behind. `None` until a write shows.
+    is_clock_off: Option<bool>,
     /// When something else last changed the file, if it had at the start.
     touched_at: Option<Duration>,
     /// The slot of the memo that was found at the start.
@@ -85,7 +85,7 @@ impl MemoFile {
             path: path.into(),
             file: None,
             sequence: newest.map_or(0, |sequence| sequence + 1),
-            is_clock_ahead: None,
+            is_clock_off: None,
             touched_at,
             found: found.slot(),
             unsure: found.pages(),
@@ -190,7 +190,7 @@ impl MemoFile {
         let is_touched = found.zip(self.sequence.checked_sub(1));
         let is_touched = is_touched.is_some_and(|(found, last)| touched(&found, last).is_some());
         if is_touched {
-            self.is_clock_ahead.take_if(|is_ahead| !*is_ahead);
+            self.is_clock_off.take_if(|is_ahead| !*is_ahead);
         }
         is_touched
     }
@@ -225,13 +225,14 @@ impl MemoFile {
         let _held = turn.lock();
         let now = u64::try_from(unix_time().as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
         self.sequence = match now {
-            Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
+            Some(now) if now >= self.sequence && self.is_clock_off != Some(true) => now,
             _ => self.sequence | 1,
         };
         let file = self.write_slot(writing);
         let file = file.with_context(|| format!("cannot write {}", self.path.display()))?;
-        self.is_clock_ahead.get_or_insert_with(|| {
-            file.metadata().is_ok_and(|found| changed_at(&found) > unix_time() + SLACK / 2)
+        self.is_clock_off.get_or_insert_with(|| {
+            file.metadata()
+                .is_ok_and(|found| !is_from(&found, unix_time().saturating_sub(SLACK / 2)))
         });
         let sequence = self.sequence;
         (self.file, self.sequence) = (Some(file.clone()), sequence + 1);

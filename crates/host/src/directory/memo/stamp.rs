@@ -17,7 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 
-use super::times::{SLACK, time_of, written_at};
+use super::times::{SLACK, is_from, time_of, written_at};
 use super::word::{Name, Word};
 use crate::directory::{MEMO_STAMP, sync_directory};
 use crate::disk::changed_at;
@@ -104,7 +104,7 @@ impl Stamp {
             OPEN => (true, word.as_ref().and_then(Word::sequence)),
             number => (false, Some(number.parse().ok()?)),
         };
-        let is_untouched = changed_at(&found) <= written + SLACK;
+        let is_untouched = is_from(&found, written);
         Some(Stamp { saved, sequence, is_open, word, dated: written_at(&found)?, is_untouched })
     }
 

@@ -58,11 +58,11 @@ fn a_file_that_was_written_over_is_told_by_its_time_unless_its_sequence_gives_no
     file.save(b"first").unwrap();
     assert!(is_told());
     // The file system's clock is ahead.
-    file.is_clock_ahead = Some(true);
+    file.is_clock_off = Some(true);
     file.save(b"second").unwrap();
     assert!(!is_told());
     // Ours has been set back.
-    (file.is_clock_ahead, file.sequence) = (None, file.sequence.next_multiple_of(1 << 50));
+    (file.is_clock_off, file.sequence) = (None, file.sequence.next_multiple_of(1 << 50));
     file.save(b"third").unwrap();
     assert!(!is_told() && !is_after(unix_time(), TICKS));
     assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"third");
@@ -121,6 +121,22 @@ fn a_stamp_counts_after_a_slow_sync_or_a_power_loss_but_not_once_it_is_put_back(
     assert!(counts());
     File::open(&path).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
     assert!(!counts());
+}
+
+/// K16. The backup is of two days from now, as it would seem to such a clock.
+#[test]
+fn a_backup_that_is_put_back_while_the_clock_is_far_behind_is_told_by_that() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let micros = u64::try_from((unix_time() + 48 * 3600 * SLACK).as_micros()).unwrap();
+    let mut saver = Saver::new(file.found());
+    saver.save(SaveId(1), "backup".into());
+    file.sequence = micros * TICKS;
+    file.write_slot(&mut saver.begin_write().unwrap()).unwrap();
+    fs::write(stamp_of(&path), format!("{micros:020} {micros:020} {:020}\n", file.sequence))
+        .unwrap();
+    assert!(MemoFile::open(path).unwrap().0.touched_at.is_some());
 }
 
 #[test]
