@@ -1,6 +1,6 @@
 # N57: a write that the peer has only heard of comes to pass for lost
 
-Status: open in part
+Status: fixed, the rest by [K14](K14-a-heard-of-write-is-called-lost.md)
 Found by: the simulator (the ordinary 50001363, 51052937 and 51080500, with a history of 8), as part of N36.
 
 ## How it showed

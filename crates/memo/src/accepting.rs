@@ -189,7 +189,7 @@ impl dyn Keeper {
         for it in open {
             // Both nodes have found these writes gone, and only the peer knows that it was down.
             if let Some(machine) = it.other.filter(|&id| !self.is_accounted_for(id))
-                && !it.writes.is_empty()
+                && !(it.writes.is_empty() || it.is_only_possible())
             {
                 self.add_machine_to_loss(&it.loss.node, machine, |own| own.writes == it.writes);
             }

@@ -132,7 +132,8 @@ impl dyn Keeper {
         let has_time = sizes_hold || !self.has_no_time(&self.tip().union(peer.tip), level);
         self.widen_losses(&gone, level.filter(|_| has_time), sizes_hold);
         for (writes, loss) in losses {
-            self.record(writes, None, loss);
+            let doubt = self.doubt_about(&writes, peer);
+            self.record(writes, doubt, loss);
         }
 
         let (copies, unlisted) = (std::mem::take(&mut self.memo_mut().copies).into_iter())
@@ -160,6 +161,18 @@ impl dyn Keeper {
                 peer.one_disk_blocks.max(if is_known { 0 } else { peer.used_blocks });
         }
         self.save_memo();
+    }
+
+    /// Names a possible loss, if the peer's volume may have these writes after all: this node has only heard
+    /// of them, and the history has a gap after them. See N57 for why no bounded record can tell.
+    fn doubt_about(&self, writes: &Tip, peer: &PeerView) -> Option<LossId> {
+        let may_be_there = |write| {
+            !self.history().has(&self.watermark().union(peer.misses), write)
+                && self.history().surely_lacked(peer.tip, &Tip::from_iter([write])).is_none()
+        };
+        let last = LossId::of_write(writes.write_numbers().next_back()?);
+        (peer.has_watermark && !peer.has_moved && writes.write_numbers().all(may_be_there))
+            .then(|| LossId::of_report(last, 0).only_possible())
     }
 
     /// A loss is named by its last writes. While a watermark still has those, as `gone` shows, the disks may go
