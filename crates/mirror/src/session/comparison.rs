@@ -73,10 +73,14 @@ impl Session {
             side.is_promoted |= has_imported[at];
         }
         let mut missing_blocks = [self.missing_blocks(versions), pulse.missing_blocks[0]];
-        let mut ids = [ours, theirs].map(|node| {
-            // A side whose disk has gone back since is not the side that was looked at.
+        let mut ids = [(ours, versions.tip()), (theirs, &self.met.peers_tip)].map(|(node, tip)| {
+            // A side whose disk has gone back since is not the side that was looked at. It writes nothing
+            // then, so its tip changes only if it goes back again.
             let generation = node.wrote.map_or(0, |first| first.generation);
-            if node.fitness == Fitness::Outdated { !generation } else { generation }
+            match node.fitness {
+                Fitness::Outdated => !generation ^ (versions.fingerprint_of(tip) >> 32) as u32,
+                _ => generation,
+            }
         });
         let mut marks_hold =
             [ours, theirs].map(|it| it.changed_covers_volume && !has_imported.contains(&true));

@@ -1,5 +1,7 @@
 //! Tells whether the version that an operator has read is the one that a copy keeps.
 
+use twinvol_history::Tip;
+
 use super::state::Versions;
 use crate::api::Subject;
 
@@ -12,9 +14,13 @@ impl Versions {
             }
             Subject::Copy(_) | Subject::PeersVolume => self.replica_tip()?,
         };
-        // The ids are random, so this needs no hash.
+        Some(self.fingerprint_of(tip))
+    }
+
+    /// The ids are random, so this needs no hash.
+    pub(crate) fn fingerprint_of(&self, tip: &Tip) -> u64 {
         let tip = self.history.shortened(tip);
         let terms = tip.write_numbers().map(|it| (it.generation.random | 1).wrapping_mul(it.count));
-        Some(terms.fold(0, u64::wrapping_add))
+        terms.fold(0, u64::wrapping_add)
     }
 }

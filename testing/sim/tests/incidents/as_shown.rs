@@ -216,7 +216,8 @@ fn a_yes_to_a_winner_is_no_yes_to_its_older_self() {
         Ok(Answer::Compared(comparison)) => comparison.divergence(),
         other => panic!("{other:?}"),
     };
-    for (memo_goes_too, accepts) in [(false, false), (false, true), (true, false)] {
+    for (memo_goes_too, releases) in [(false, false), (false, true), (true, false), (true, true)] {
+        let accepts = releases && !memo_goes_too;
         let mut pair = filled_pair(13);
         pair.set_memo_goes_too(memo_goes_too);
         pair.split_writing(A, &[1], &[2]);
@@ -235,12 +236,54 @@ fn a_yes_to_a_winner_is_no_yes_to_its_older_self() {
             pair.command(A, Command::Accept).unwrap();
         }
         pair.heal_until(State::Diverged);
-        // Then nothing but the `accept` tells the two apart.
-        for copy in copies(&pair, B).into_iter().filter(|_| accepts) {
+        // Then no listed copy tells the two apart.
+        for copy in copies(&pair, B).into_iter().filter(|_| releases) {
             pair.command(B, Command::Release(copy.id)).unwrap();
         }
         let answer = pair.command(B, Command::ResolveExactly(wins(A, false), shown));
         assert_eq!(answer.map(drop), Err(Refusal::AnotherDivergence));
+    }
+}
+
+/// K34.
+#[test]
+fn nor_is_it_once_a_whole_machine_has_gone_back_and_sold_on_and_its_copy_is_released() {
+    for case in 0..32 {
+        let [sells, accepts, was_old, is_first, is_partial] =
+            [1, 2, 4, 8, 16].map(|it| case & it != 0);
+        let meet = |pair: &mut Pair| {
+            pair.limit_resync(is_partial.then_some(0));
+            pair.heal_until(State::Diverged);
+            pair.run_for(millis(1500));
+        };
+        let (mut pair, side) = (filled_pair(13), if is_first { A } else { B });
+        pair.set_memo_goes_too(true);
+        pair.split_writing(side, &[1], &[2]);
+        let backup = pair.back_up(side);
+        pair.write(side, 3);
+        meet(&mut pair);
+        if was_old {
+            let later = pair.back_up(side);
+            pair.write(side, 5);
+            pair.restore(&later);
+            pair.start(side);
+            meet(&mut pair);
+        }
+        let earlier = copies(&pair, side.peer());
+        let Ok(Answer::Compared(shown)) = pair.command(B, Command::Compare) else { panic!() };
+        pair.separate();
+        pair.restore(&backup);
+        pair.start(side);
+        sells.then(|| pair.write(side, 4));
+        pair.heal_until(State::Diverged);
+        for copy in copies(&pair, side.peer()).into_iter().skip(earlier.len()) {
+            pair.command(side.peer(), Command::Release(copy.id)).unwrap();
+        }
+        accepts.then(|| pair.command(side, Command::Accept));
+        pair.heal_until(State::Diverged);
+        let answer =
+            pair.command(B, Command::ResolveExactly(wins(side, false), shown.divergence()));
+        assert_eq!(answer.map(drop), Err(Refusal::AnotherDivergence), "case {case}");
     }
 }
 
