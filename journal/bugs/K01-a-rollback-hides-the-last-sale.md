@@ -34,7 +34,7 @@ The new timing made four other tests fail, each for an older flaw:
 
 ## Test
 
-`a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash`, without its wait, fails without the fix. The oracle's excuse is gone. Its excuse 6 stays, since 0.1.0 needs that too: the seller itself goes back, and its peer never heard that it had the write.
+`a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash`, without its wait, fails without the fix. So does `a_whole_machine_that_goes_back_by_one_mirrored_sale`, with real daemons. The oracle's excuse is gone. Its excuse 6 stays, since 0.1.0 needs that too: the seller itself goes back, and its peer never heard that it had the write.
 
 ## Cost
 

@@ -604,3 +604,22 @@ fn a_memo_of_an_older_format_is_refused_and_left_as_it_is() {
     assert_mentions(&refusal.stderr, "has format 1");
     assert!(std::fs::read(&memo).unwrap() == old && !data_dir(&pair.a).exists());
 }
+
+/// K1.
+#[test]
+fn a_whole_machine_that_goes_back_by_one_mirrored_sale_and_sells_on_makes_a_divergence() {
+    let pair = Servers::start(depot().config("peer_search = '100ms'"));
+    let mut client = pair.b.client();
+    client.write(0, &[1; 4096]).unwrap();
+    pair.nodes().iter().for_each(|node| wait_for_rest(node));
+    let (system, data) = (pair.system_disk(B).backup(), pair.data_disk(B).backup());
+    client.write(0, &[2; 4096]).unwrap();
+    pair.lose_power(&[A, B], || ());
+    pair.data_disk(B).unmount().unwrap();
+    pair.system_disk(B).restore(system).unwrap();
+    pair.data_disk(B).restore(data).unwrap();
+    pair.b.start();
+    pair.b.client().write(MIB, &[3; 4096]).unwrap();
+    pair.a.start();
+    pair.wait_for("diverged");
+}

@@ -242,6 +242,14 @@ mod tests {
         );
     }
 
+    #[test]
+    fn a_disk_must_have_the_mirrored_writes_that_an_older_releases_memo_has_had() {
+        let sale = WriteNumber { generation: GenerationId { depth: 1, random: 2 }, count: 3 };
+        let (mut copy, none) = (Memo::default(), Tip::default());
+        copy.cargo.had.mirrored.add(sale);
+        assert!(Memo::default().shows_behind(Some(copy), &History::default(), &none, &none, &none));
+    }
+
     /// N150. The backup is from the memo's first run, and has run at 15 on a spare machine.
     #[test]
     fn a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences() {

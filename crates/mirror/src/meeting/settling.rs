@@ -165,7 +165,8 @@ impl<'a> Hellos<'a> {
         versions.leave_replica_unless_within(&self.theirs.volume.tip);
         // The replica has become one of the peer's copies. The peer may lack blocks of that, and must
         // not release it before this is durable, or a crash would bring it back under another name.
-        let is_copy = lacked.into_iter().any(|id| is_whole(versions, id));
+        let is_copy = versions.rescue_copies(|id| self.copies.whole().any(|it| it.id == id))
+            || lacked.into_iter().any(|id| is_whole(versions, id));
         // The replica goes on as a merge. By our hello, the peer's marks would prove nothing of it.
         let replica = self.ours.volume.replica.as_ref().zip(versions.replica_tip());
         is_copy || replica.is_some_and(|(told, now)| !versions.history().contains(told, now))

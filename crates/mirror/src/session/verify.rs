@@ -177,8 +177,12 @@ impl Verifier {
                 reader.start(versions, entries, Job::Session(out.link, SessionJob::VerifyCopy));
             }
             None => {
-                let Copies { repaired, damaged, .. } =
+                let Copies { repaired, mut damaged, blocks, .. } =
                     self.copies.take().expect("it was just seen");
+                // These have no slot to read. The first part counts them all.
+                if blocks.start == 0 {
+                    damaged += versions.gone_from_copies();
+                }
                 if leads {
                     self.count_copies(repaired, damaged);
                 } else {

@@ -140,8 +140,10 @@ impl Versions {
 
     /// No disk has all of this copy any more.
     pub(super) fn record_lost_copy(&mut self, id: CopyId) {
-        if let Some(it) = self.catalogue.get(id).map(|copy| copy.listing.clone()) {
-            self.memo_mut().record_lost_copy(id, it.salt, &it.node, it.changed_blocks);
+        if let Some(copy) = self.catalogue.get(id) {
+            let (it, holes) = (copy.listing.clone(), copy.holes(self.contents()).unwrap_or(0));
+            let blocks = it.changed_blocks.max(if it.tip.is_some() { holes } else { 0 });
+            self.memo_mut().record_lost_copy(id, it.salt, &it.node, blocks);
         }
     }
 

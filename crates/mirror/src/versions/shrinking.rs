@@ -2,6 +2,7 @@
 
 use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
 
+use super::catalogue::Copy;
 use super::space::{Remedy, Shrinking};
 use super::state::{BRIEFLY, Versions};
 use crate::api::{Act, CopyId, Notice};
@@ -17,16 +18,19 @@ impl Versions {
     pub(super) fn shrinkable_copy(&self) -> Option<(CopyId, VersionId)> {
         let is_second =
             self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
-        if !is_second || self.ledger.peers_disk_is_out {
+        if !is_second {
             return None;
         }
-        let is_on_peer = |id| self.memo().is_on_peer(id);
-        let copies =
-            self.catalogue.ordinary().filter(|it| is_on_peer(it.listing.id) && !it.lacks_map);
+        let copies = self.copies_kept_by_peer().filter(|it| !it.lacks_map);
         let proved = copies.filter(|it| self.history.contains(self.tip(), &it.listing.base));
         let mut proved = proved.filter_map(|it| Some((it.listing.id, it.version?)));
         proved
             .find(|(_, it)| self.space.shrinking.get(it).is_none_or(|it| !it.unvisited.is_empty()))
+    }
+
+    fn copies_kept_by_peer(&self) -> impl Iterator<Item = &Copy> {
+        let copies = self.catalogue.ordinary().filter(|_| !self.ledger.peers_disk_is_out);
+        copies.filter(|it| self.memo().is_on_peer(it.listing.id))
     }
 
     pub(crate) fn is_shrunk(&self, version: VersionId) -> bool {
@@ -80,6 +84,7 @@ impl Versions {
     }
 
     /// A shrunk copy keeps nothing that the volume overwrites, or each write would take more room.
+    /// But it does while the peer is known to lack the copy.
     pub(super) fn give_up_overwritten(&mut self) {
         if self.space.shrinking.is_empty() {
             return;
@@ -87,7 +92,11 @@ impl Versions {
         self.space.shrinking.retain(|&it, _| self.store.contents().has(it));
         let due = self.space.shrinking.iter().filter(|(_, it)| !it.overwritten.is_empty());
         for version in Vec::from_iter(due.map(|(&version, _)| version)) {
-            self.give_up_slice(version, |it| &mut it.overwritten);
+            if self.copies_kept_by_peer().any(|it| it.version == Some(version)) {
+                self.give_up_slice(version, |it| &mut it.overwritten);
+            } else if let Some(it) = self.space.shrinking.get_mut(&version) {
+                it.unvisited.union_with(&std::mem::take(&mut it.overwritten));
+            }
         }
     }
 

@@ -117,6 +117,22 @@ fn a_full_disk_gets_room_from_an_export_and_a_copy_although_the_map_answers_late
     assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
 }
 
+/// T35.
+#[test]
+fn a_lost_sale_of_a_copy_whose_map_is_parked_raises_the_alarm() {
+    let mut pair = filled_with(cold_setup(1));
+    let own = Vec::from_iter((8..BLOCKS).step_by(8).map(|index| index * STRIDE));
+    pair.split_writing(A, &[0], &own);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    crate::trim(&mut pair, A, own[0]);
+    pair.run_for(millis(3000));
+    assert!(Side::BOTH.into_iter().all(|side| pair.damage_block(side, own[0], true)));
+    pair.command(A, twinvol_mirror::Command::Verify(0..u32::MAX)).unwrap();
+    assert!(crate::has_problem(&pair, A, twinvol_mirror::Problem::BlocksLost));
+}
+
 /// The store may have parked that map. The oracle checks each reply's extents.
 #[test]
 fn an_old_copys_map_is_shown_is_sent_to_a_new_disk_and_keeps_its_blocks_on_a_full_one() {

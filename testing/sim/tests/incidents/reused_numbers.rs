@@ -1004,6 +1004,19 @@ fn a_memo_that_comes_back_far_behind_is_a_possible_loss_beside_an_empty_disk_too
     assert_eq!(possible_losses(&pair), [1, 1]);
 }
 
+/// K31.
+#[test]
+fn so_it_is_beside_a_failed_disk() {
+    let mut pair = with_a_memo_put_back(true, 4200);
+    pair.kill(B);
+    pair.fail_disk(B, Some(0));
+    pair.fail_reads(B, true);
+    pair.start(B);
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    assert_eq!((pair.state(B), possible_losses(&pair)), (Some(State::Failed), [1, 1]));
+}
+
 /// The notes with `B`'s lists of pins.
 const MEMOS_PINS: [NoteKey; 2] = [NoteKey(0, 6), NoteKey(0, 7)];
 const PEERS_PINS: [NoteKey; 2] = [NoteKey(0, 8), NoteKey(0, 9)];

@@ -1,0 +1,20 @@
+# K15: A rollback takes sales that were made while the memo's disk was out
+
+Status: a limit
+Found by: a review of 0.2.0's own records, after [R2](R02-the-memos-second.md).
+
+## Two runs
+
+A node is cut off, its memo's disk fails, and its data disk gets a snapshot.
+
+1. The power fails.
+2. It sells, the power fails, and the data disk goes back to the snapshot.
+
+Only the data disk could be written, so every disk of both nodes has the same bytes in both. The node must serve in the first, and so it does in the second. No two nodes can tell them apart.
+
+The only way out is to refuse that sale, which promise 2 forbids: a system disk would stop a sound depot. Health says `MEMO_LATE` meanwhile. A disk that hangs cannot be told from one that has failed, so a longer wait than half a second only moves the edge.
+`trailing_memo` is an operator's choice of the same risk, and is off by default.
+
+## Test
+
+`a_memo_that_fails_holds_up_no_sale_to_a_working_disk_and_raises_an_alarm`.
