@@ -23,7 +23,7 @@ Dropping the visit, as a crash would, and making it again. The block's whole seg
 
 ## Tests
 
-`crates/store/src/tests/read_errors.rs`, whose first test also breaks the rule and expects to notice.
+`crates/store/src/tests/read_errors.rs`, whose first test also breaks the rule and expects to notice. In the simulator's schedules from seed 17,000,000,000,000 on, some reads fail or lie, or a part of the log is unreadable for a while. The planted bug `sweep-zeroes-what-it-cannot-read` fails 5 of the 500 that `make test` runs.
 
 ## Cost
 

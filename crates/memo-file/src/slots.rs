@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::{Buf, BufMut, Bytes};
 
 /// Room for the largest memo, even with the fences of two. No page, on any machine, has part of two slots.
-const SLOT_BYTES: usize = 64 << 10;
+pub(crate) const SLOT_BYTES: usize = 64 << 10;
 /// The last that is durable, the one that is being synced, the last that was written, and the next.
 pub(crate) const SLOTS: usize = 4;
 pub const FILE_BYTES: usize = SLOTS * SLOT_BYTES;
@@ -88,12 +88,17 @@ pub(crate) fn whole_slots(contents: &[u8]) -> impl Iterator<Item = Newest<'_>> {
     contents.chunks(SLOT_BYTES).enumerate().filter_map(|(slot, bytes)| parse(Slot(slot), bytes))
 }
 
+/// The sequence that a slot says it has, and how many bytes in all.
+pub(crate) fn claims(slot: &[u8]) -> Option<(u64, usize)> {
+    let mut fields = slot.get(SHA256_OUTPUT_LEN..)?;
+    let (sequence, length) = (fields.try_get_u64().ok()?, fields.try_get_u32().ok()?);
+    Some((sequence, SHA256_OUTPUT_LEN + FIELD_BYTES + length as usize))
+}
+
 /// `None` if the slot is unused or torn.
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Newest<'_>> {
-    let (hash, body) = bytes.split_at_checked(SHA256_OUTPUT_LEN)?;
-    let mut fields = body;
-    let (sequence, length) = (fields.try_get_u64().ok()?, fields.try_get_u32().ok()?);
-    let body = body.get(..FIELD_BYTES + length as usize)?;
+    let (sequence, length) = claims(bytes)?;
+    let (hash, body) = bytes.get(..length)?.split_at(SHA256_OUTPUT_LEN);
     let memo = &body[FIELD_BYTES..];
     (digest(&SHA256, body).as_ref() == hash).then_some(Newest { sequence, slot, memo })
 }

@@ -199,6 +199,15 @@ impl Memo {
         self.durable_commit
     }
 
+    pub fn is_older_than(&self, other: &Memo) -> bool {
+        self.number < other.number
+    }
+
+    /// Whether a volume with that tip has all that this memo says it must.
+    pub fn is_within(&self, tip: &Tip, history: &twinvol_history::History) -> bool {
+        history.contains(tip, &self.watermark.union(&self.cargo.had.all()))
+    }
+
     pub fn cargo(&self) -> &Cargo {
         &self.cargo
     }

@@ -6,6 +6,7 @@ use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
     self, MAX_COUNT, OLDEST_VERSION, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
 };
+use crate::io::retries::reread;
 use crate::{BLOCK_BYTES, offset_of};
 
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +26,12 @@ pub enum OpenError {
          with an empty data directory to refill it"
     )]
     CutShort,
+    #[error(
+        "cannot read the end of the store's log, which may hold acknowledged writes: {0}; nothing was \
+         changed, so check the disk and start again; if it lasts, keep these files for `twinvol export`, \
+         and start this node with an empty data directory to refill it"
+    )]
+    UnreadableEnd(DiskError),
     #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 16380 GiB")]
     Size,
     #[error(
@@ -81,7 +88,8 @@ pub(crate) fn read_around(
         return Ok((whole, unreadable));
     }
     for at in (0..bytes).step_by(BLOCK_BYTES) {
-        match disk.run(Op::Read { file, offset: offset + at as u64, bytes: BLOCK_BYTES }) {
+        let read = || disk.run(Op::Read { file, offset: offset + at as u64, bytes: BLOCK_BYTES });
+        match reread(read, Result::is_ok) {
             Ok(block) => found.extend_from_slice(&block),
             Err(error) if unreadable.len() == MAX_UNREADABLE => return Err(error),
             Err(error) => unreadable.push((at, error)),
@@ -106,8 +114,9 @@ pub(crate) fn read_superblock(disk: &mut dyn Disk) -> Result<(Superblock, u32, b
     let mut newest: Option<(Superblock, u32)> = None;
     let (mut error, mut any_damaged) = (OpenError::Damaged("superblock"), false);
     for copy in 0..RING_START {
-        let read =
-            disk.run(Op::Read { file: File::Blocks, offset: offset_of(copy), bytes: BLOCK_BYTES });
+        let op = Op::Read { file: File::Blocks, offset: offset_of(copy), bytes: BLOCK_BYTES };
+        let is_intact = |it: &Bytes| format::unframe::<u32>(SUPERBLOCK_SEED, it).is_some();
+        let read = reread(|| disk.run(op.clone()), |it| it.as_ref().is_ok_and(is_intact));
         let bytes = read.unwrap_or_else(|cause| {
             error = cause.into();
             Bytes::new()
@@ -160,10 +169,16 @@ pub(crate) fn read_checkpoint(
             (checkpoint.seed(superblock.store_id, offset), ahead.split_to(needed));
         let (mut found, mut as_read) = (format::unframe(seed, &frame), frame.clone());
         if found.is_none() {
-            let (around, unreadable) = read_around(disk, file, offset, MAX_MENDED_BYTES.min(left))?;
-            let is_right = |frame: &[u8]| format::unframe::<()>(seed, frame).is_some();
-            let error = unreadable.into_iter().next().map_or(DAMAGED, |(_, error)| error.into());
-            frame = format::mend(&around, is_right).ok_or(error)?;
+            let read_and_mend = || -> Result<_, OpenError> {
+                let (around, unreadable) =
+                    read_around(disk, file, offset, MAX_MENDED_BYTES.min(left))?;
+                let is_right = |frame: &[u8]| format::unframe::<()>(seed, frame).is_some();
+                let error =
+                    unreadable.into_iter().next().map_or(DAMAGED, |(_, error)| error.into());
+                Ok((format::mend(&around, is_right).ok_or(error)?, around))
+            };
+            let around;
+            (frame, around) = reread(read_and_mend, Result::is_ok)?;
             (found, as_read, ahead) = (format::unframe(seed, &frame), around, Bytes::new());
         }
         for (at, block) in format::flaws(&as_read, &frame) {

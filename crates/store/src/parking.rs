@@ -12,6 +12,7 @@ use bytes::Bytes;
 use super::contents::Contents;
 use super::contents::parked::Lot;
 use super::entry::{Address, narrow};
+use super::io::retries::may_pass;
 use super::io::{Io, RETRY_AFTER, Reader, Writer, write_durably};
 use super::tuning::Paging;
 use crate::disk::{DiskError, File, Outcome};
@@ -24,7 +25,8 @@ enum Task {
     Parking(Lot),
     /// Its write has ended, and whether that found room.
     Written(Lot, bool),
-    Reading(Lot),
+    /// With the time since which that has been in vain.
+    Reading(Lot, Option<Duration>),
     /// So many blocks are being rewritten.
     Mending(usize),
 }
@@ -128,7 +130,7 @@ impl Parking {
                 .or_else(|| self.next_scrub(now, lap, contents))
         {
             io.gather(Reader::Lot, addresses(lot, contents).collect());
-            self.task = Some(Task::Reading(lot));
+            self.task = Some(Task::Reading(lot, None));
         }
     }
 
@@ -192,14 +194,16 @@ impl Parking {
         Some((lot, had_room))
     }
 
-    /// Returns how many of its blocks were damaged. `io` is there if those may be written again.
+    /// Returns how many of its blocks were damaged. Those are written again if it `may_write`.
     pub(crate) fn read(
         &mut self,
+        now: Duration,
         found: &[Outcome],
         contents: &Contents,
-        io: Option<&mut Io>,
+        may_write: bool,
+        io: &mut Io,
     ) -> Result<u64, DiskError> {
-        let Some(Task::Reading(lot)) = self.task.take() else {
+        let Some(Task::Reading(lot, since)) = self.task.take() else {
             unreachable!("no other task reads")
         };
         let block = |it: &Outcome| it.clone().unwrap_or(Bytes::from_static(&[0xee; BLOCK_BYTES]));
@@ -213,9 +217,15 @@ impl Parking {
             Some((decode(&frame)?, format::flaws(&bytes, &frame)))
         };
         let intact = decode(&bytes).map(|it| (it, format::flaws(&bytes, &bytes)));
+        let (intact, since) = (intact.or_else(mended), since.unwrap_or(now));
+        if intact.is_none() && self.wanted.get_mut().contains(&lot) && may_pass(now, since, found) {
+            io.gather_later(now, Reader::Lot, addresses(lot, contents).collect());
+            self.task = Some(Task::Reading(lot, Some(since)));
+            return Ok(0);
+        }
         let is_wanted = self.wanted.get_mut().extract_if(.., |it| *it == lot).count() > 0;
         self.has_news |= is_wanted;
-        let Some((blocks, flaws)) = intact.or_else(mended) else {
+        let Some((blocks, flaws)) = intact else {
             // Like a page, it fails the store only when it is needed.
             let error = found.iter().find_map(|it| it.clone().err());
             let error = error.unwrap_or(DiskError::Io("the map of a copy is damaged".into()));
@@ -224,7 +234,7 @@ impl Parking {
         if is_wanted {
             self.loaded.push_back(Loaded { lot, blocks, is_asked_for: Cell::new(true) });
         }
-        if let Some(io) = io.filter(|_| !flaws.is_empty()) {
+        if may_write && !flaws.is_empty() {
             self.task = Some(Task::Mending(flaws.len()));
             for (at, block) in &flaws {
                 let address = addresses(lot, contents).nth(at / BLOCK_BYTES).expect("it was read");

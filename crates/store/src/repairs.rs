@@ -1,9 +1,9 @@
 //! Rewriting damaged data in place, which mends every version that shares it.
 //!
 //! The data may have moved since it was read. So a repair waits until no visit has its block, keeps
-//! visits away, looks the block up again, and writes wherever it should be and is not.
+//! visits away, looks the block up again, and writes wherever it should be and fails its checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -19,8 +19,8 @@ use crate::{ReadId, checksum};
 struct Repair {
     block: u32,
     checksum: u32,
-    /// The owner's. Without that, it looks where [visits have left the data](crate::unmoved).
-    data: Option<Bytes>,
+    /// What the owner offers. Without any, it looks where [visits have left the data](crate::unmoved).
+    offers: Vec<Bytes>,
     /// See [`Reads::hold`]. It has one once it has begun.
     hold: Option<ReadId>,
     places: Vec<Address>,
@@ -35,10 +35,10 @@ pub(crate) struct Repairs {
 }
 
 impl Repairs {
-    pub(crate) fn add(&mut self, id: ReadId, (block, checksum): Name, data: Option<Bytes>) {
+    pub(crate) fn add(&mut self, id: ReadId, (block, checksum): Name, offers: Vec<Bytes>) {
         let places = Vec::new();
         self.pending
-            .insert(id, Repair { block, checksum, data, hold: None, places, writes_left: 0 });
+            .insert(id, Repair { block, checksum, offers, hold: None, places, writes_left: 0 });
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -69,7 +69,7 @@ impl Repairs {
                 continue;
             }
             let mut addresses = places.clone();
-            if repair.data.is_none() {
+            if repair.offers.is_empty() {
                 addresses.extend(map.contents.left_at((repair.block, repair.checksum)));
             }
             io.gather(Reader::Repair(id), addresses);
@@ -87,11 +87,23 @@ impl Repairs {
     ) {
         let Some(repair) = self.pending.get_mut(&id) else { return };
         let is_right = |it: &&Bytes| checksum(repair.block, it) == repair.checksum;
-        let Some(data) = repair.data.iter().chain(found.iter().flatten()).find(is_right).cloned()
-        else {
+        let (found, left) = found.split_at(repair.places.len());
+        let sound = Vec::from_iter(found.iter().flatten().filter(is_right));
+        if sound.len() == found.len() {
+            return self.finish(id, true, reads);
+        }
+        let mut offers =
+            BTreeSet::from_iter(repair.offers.iter().chain(left.iter().flatten().filter(is_right)));
+        // Two versions may differ, and have one checksum. The damaged one is not the one that can be read.
+        if offers.len() > 1 {
+            offers.retain(|it| !sound.contains(it));
+        }
+        let Some(data) = offers.pop_first().filter(|_| offers.is_empty()) else {
             return self.finish(id, false, reads);
         };
-        for (&place, _) in repair.places.iter().zip(found).filter(|it| it.1.as_ref() != Ok(&data)) {
+        for (&place, _) in
+            repair.places.iter().zip(found).filter(|it| !it.1.iter().any(|it| is_right(&it)))
+        {
             io.insist(Writer::Repair(id), write_durably(place, vec![data.clone()]));
             repair.writes_left += 1;
         }
@@ -112,7 +124,7 @@ impl Repairs {
         let repair = self.pending.remove(&id).expect("it finishes once");
         repair.hold.into_iter().for_each(|hold| reads.let_go(hold));
         self.whole.extend(is_whole.then_some((repair.block, repair.checksum)));
-        reads.finished.extend(repair.data.map(|_| (id, Vec::new())));
+        reads.finished.extend(repair.offers.first().map(|_| (id, Vec::new())));
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) enum Rule {
     ForfeitAfterRefusedSync,
     /// A read that fails, or whose bytes fail their checksum, says nothing of what the disk holds. It is made
     /// again, and nothing is freed, overwritten or accepted because of it. Data that stays bad is kept, and the
-    /// owner is told: see [`unmoved`](crate::unmoved).
+    /// owner is told: see [`retries`](crate::io::retries).
     FailedReadSaysNothing,
 }
 

@@ -117,7 +117,7 @@ impl Unmoved {
         }
         if repairs.is_idle() {
             for name in self.untried.drain(self.untried.len().saturating_sub(READ_AT_ONCE)..) {
-                repairs.add(reads.take_id(), name, None);
+                repairs.add(reads.take_id(), name, Vec::new());
                 self.tried_at = now;
             }
         }

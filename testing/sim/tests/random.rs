@@ -1,8 +1,8 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::schedule::{
-    COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind, ORDERING_SEEDS,
-    SNAPSHOT_SEEDS, TRIM_SEEDS,
+    BAD_READ_SEEDS, COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind,
+    ORDERING_SEEDS, SNAPSHOT_SEEDS, TRIM_SEEDS,
 };
 use twinvol_sim::search::Search;
 use twinvol_sim::{Coverage, runner};
@@ -100,6 +100,14 @@ fn schedules_keep_every_promise_with_snapshots() {
 #[test]
 fn schedules_keep_every_promise_when_the_store_is_eager_for_deposits() {
     run_some_of_each_kind(DEPOSIT_SEEDS.start);
+}
+
+#[test]
+fn schedules_keep_every_promise_when_some_reads_fail_or_lie() {
+    let seeds = BAD_READ_SEEDS.start..BAD_READ_SEEDS.start + 500;
+    let report = runner::run(seeds, threads(), |seed| Kind::Ordinary.run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
+    assert!(failures.is_empty(), "{failures}");
 }
 
 fn replay(seed: u64) {

@@ -75,6 +75,10 @@ impl<'a> Durability<'a> {
         self.memo.saves.is_late()
     }
 
+    pub(crate) fn memo_may_soon_be_late(self) -> bool {
+        self.memo.saves.may_soon_be_late()
+    }
+
     /// Its disk has failed or hangs, by the same measure as the data disk.
     pub(crate) fn memo_is_out(self) -> bool {
         self.memo.saves.is_out(self.disk_timeout)

@@ -93,6 +93,10 @@ impl Saves {
         self.waived > self.saved || self.is_stuck_for(PATIENCE)
     }
 
+    pub(super) fn may_soon_be_late(&self) -> bool {
+        self.is_late() || self.is_stuck_for(PATIENCE / 2)
+    }
+
     pub(super) fn is_out(&self, disk_timeout: Duration) -> bool {
         self.is_stuck_for(disk_timeout.max(PATIENCE))
     }

@@ -8,6 +8,7 @@ use twinvol_store::{Contents, OpenError, Recovered, older};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
+use super::last_commits::has_all_answered;
 use super::notes::{self, AUDIT, GENERATIONS, KEY, LEDGER, Ledger, MEMO, PROGRESS};
 use super::older::OlderStore;
 use super::progress::Progress;
@@ -58,8 +59,19 @@ pub(super) fn recover_store(
     if let Some(older) = OlderStore::find_with(disk, copy, stranded)? {
         return convert(disk, older);
     }
-    let mut recovered = twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))?;
-    recovered.put_back(&carried(recovered.contents.note(KEY), copy, stranded))?;
+    let durable = copy.and_then(Memo::durable_commit);
+    let mut recovered = twinvol_store::recover_through(disk, durable)?;
+    let carried = carried(recovered.contents.note(KEY), copy, stranded);
+    recovered.put_back(&carried)?;
+    if recovered.doubts.has_unreadable_data {
+        let mut without = twinvol_store::recover_without_unreadable(disk, durable)?;
+        without.put_back(&carried)?;
+        let is_all_back =
+            without.commits + without.put_back >= recovered.commits + recovered.put_back;
+        if is_all_back || has_all_answered(copy, &without)? {
+            return Ok(without);
+        }
+    }
     Ok(recovered)
 }
 

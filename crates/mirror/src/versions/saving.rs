@@ -97,6 +97,7 @@ impl Versions {
             let (commit, bytes) = self.number_memo();
             self.saving.note_logged(commit, self.memo().memo_number(), bytes);
         }
+        self.note_whether_memo_is_late();
         if self.saving.take_late() {
             self.notices.push(Notice::MemoLate);
         }

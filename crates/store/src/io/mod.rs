@@ -4,6 +4,7 @@
 //! sync a file take turns, but for the log's, of which the driver keeps [`LOG_WRITERS`] apart.
 
 pub(crate) mod gather;
+pub(crate) mod retries;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,8 +17,6 @@ use crate::disk::{DiskError, File, LOG_WRITERS, Op, OpId, Outcome};
 use crate::{DepositId, ReadId, Ticket};
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// For so long, a read error is taken for one that may pass.
-pub(crate) const READ_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct VisitId(pub(crate) u64);

@@ -1,5 +1,6 @@
 //! A block that has been read. Each is checked against its entry, and damage is never returned as data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use crate::checksum;
 use crate::disk::Disk;
 use crate::entry::{Entry, Source};
 use crate::io::gather::gather_now;
+use crate::io::retries::reread;
 
 #[derive(Clone, Debug)]
 pub struct Block {
@@ -39,18 +41,24 @@ impl Block {
 /// how many of them the disk failed to read at all.
 pub fn read_now(disk: &mut dyn Disk, entries: Vec<(u32, Entry)>) -> (Vec<Block>, usize) {
     let mut blocks = Block::all(entries);
-    let on_disk = blocks.iter_mut().filter_map(|block| match block.entry.source {
-        Source::Disk(address) => Some((address, block)),
-        _ => None,
-    });
-    let (addresses, wanted): (_, Vec<_>) = on_disk.unzip();
-    let found = gather_now(disk, addresses);
-    let unreadable = found.iter().filter(|it| it.is_err()).count();
-    wanted.into_iter().zip(found).for_each(|(block, data)| block.offer(data.ok()));
-    for block in blocks.iter_mut().filter(|it| it.data.is_none()) {
-        block.offer(
-            gather_now(disk, Vec::from_iter(block.entry.left_at)).pop().and_then(Result::ok),
-        );
-    }
+    let read_the_rest = || {
+        let mut places = Vec::new();
+        for (index, block) in blocks.iter().enumerate().filter(|it| it.1.data.is_none()) {
+            if let Source::Disk(address) = block.entry.source {
+                places
+                    .extend([address].into_iter().chain(block.entry.left_at).map(|it| (index, it)));
+            }
+        }
+        let (indexes, addresses): (Vec<_>, _) = places.into_iter().unzip();
+        // Each that is still bad, and whether the disk has failed to read it.
+        let mut bad = BTreeMap::<usize, bool>::new();
+        for (index, found) in indexes.into_iter().zip(gather_now(disk, addresses)) {
+            *bad.entry(index).or_default() |= found.is_err();
+            blocks[index].offer(found.ok());
+        }
+        bad.retain(|&index, _| blocks[index].data.is_none());
+        bad
+    };
+    let unreadable = reread(read_the_rest, BTreeMap::is_empty).values().filter(|&&it| it).count();
     (blocks, unreadable)
 }

@@ -14,8 +14,8 @@ use crate::contents::Contents;
 use crate::contents::directory::{Directory, Segment};
 use crate::disk::{Disk, DiskError, Outcome};
 use crate::entry::{Address, narrow};
-use crate::io::gather::gather_now;
-use crate::io::{Io, READ_PATIENCE, Reader};
+use crate::io::retries::may_pass;
+use crate::io::{Io, Reader};
 
 /// A page stays for so many polls after it was asked for, so that a caller gets all of its pages together.
 const KEPT_POLLS: u64 = 16;
@@ -187,9 +187,9 @@ impl Cache {
         let segment = contents.directory.segment_of(block);
         let indexes = segment.pages_of(&(block..block + 1));
         if indexes.clone().any(|it| self.peek(segment, it).is_none()) {
-            let checked = segment.check(&gather_now(disk, segment.addresses(contents.geometry())));
+            let checked = contents.read_cell_now(disk, segment);
             for index in indexes {
-                checked.pages[index].iter().for_each(|body| self.insert(segment, index, body));
+                checked[index].iter().for_each(|body| self.insert(segment, index, body));
             }
         }
     }
@@ -263,7 +263,7 @@ impl Cache {
         let pages: Vec<_> = if load.is_check {
             let (checked, since) = (segment.check(&found), load.failing_since.unwrap_or(now));
             let is_lacking = load.pages.iter().any(|&index| checked.pages[index].is_err());
-            if is_lacking && found.iter().any(Result::is_err) && now < since + READ_PATIENCE {
+            if is_lacking && may_pass(now, since, &found) {
                 io.gather_later(now, Reader::Cache(id), segment.addresses(contents.geometry()));
                 self.loads.insert(id, Load { failing_since: Some(since), ..load });
                 return Ok(());

@@ -5,9 +5,10 @@ use std::ops::Range;
 use crate::contents::Contents;
 use crate::contents::directory::Segment;
 use crate::contents::rows::{Row, Rows};
-use crate::disk::Disk;
+use crate::disk::{Disk, Outcome};
 use crate::entry::{Data, Entry, Location, Place, Source};
 use crate::io::gather::gather_now;
+use crate::io::retries::reread;
 use crate::lookups::count_lookup;
 use crate::{BlockSet, Set, VersionId, page};
 
@@ -78,9 +79,12 @@ impl View<'_> {
         self.contents.versions.all().filter_map(move |version| self.entry_in(row, version))
     }
 
-    /// Any version of `block` that this store has with that checksum.
-    pub fn find(&self, block: u32, checksum: u32) -> Option<Entry> {
-        self.entries_of(block).find(|entry| entry.checksum == checksum)
+    /// Each place in which this store has `block` with that checksum.
+    pub fn find(&self, block: u32, checksum: u32) -> Vec<Entry> {
+        let mut all = Vec::from_iter(self.entries_of(block).filter(|it| it.checksum == checksum));
+        all.sort_unstable_by_key(|it| it.source);
+        all.dedup();
+        all
     }
 
     /// [`Self::entry`] of each block that has one, in order.
@@ -149,6 +153,12 @@ impl Contents {
         (entries, changed.without(&data))
     }
 
+    /// The bodies of all its pages.
+    pub(super) fn read_cell_now(&self, disk: &mut dyn Disk, segment: &Segment) -> Vec<Outcome> {
+        let read = || segment.check(&gather_now(disk, segment.addresses(self.geometry()))).pages;
+        reread(read, |pages| pages.iter().all(Result::is_ok))
+    }
+
     /// The view shows zeros for the segments that are not picked.
     fn load_segments_now(
         &self,
@@ -162,8 +172,7 @@ impl Contents {
             let found = indexes.clone().zip(gather_now(disk, addresses.collect()));
             let mut pages = Vec::from_iter(found.map(|(index, it)| segment.check_page(index, &it)));
             if pages.iter().any(Result::is_err) {
-                let cell = gather_now(disk, segment.addresses(self.geometry()));
-                pages = segment.check(&cell).pages[indexes.clone()].to_vec();
+                pages = self.read_cell_now(disk, segment)[indexes.clone()].to_vec();
             }
             let mut items = Vec::new();
             for (key, page) in segment.keys[indexes].iter().zip(pages) {

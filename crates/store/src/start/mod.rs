@@ -1,11 +1,12 @@
 //! Reading a store back after a stop or a crash. That takes the checkpoint and the end of the log, and
-//! of the map only a sample.
+//! of the map only a sample. What is wrong is [read again](crate::io::retries) before it counts.
 //!
 //! | What is wrong | Vouched for | Not vouched for |
 //! |---|---|---|
 //! | One block of a frame | Made again from the parity, and reported | Made again |
 //! | More of a commit's frame | Refuse to open | A torn tail: dropped with all after it |
 //! | A commit's data | Found when read, and repaired | A torn tail, unless [`recover_through`] knows better |
+//! | The same, but it cannot be read | (the same) | Kept and reported, unless the owner knows better: see [`Doubts`] |
 //! | More of a checkpoint's, or both superblocks | Refuse to open | (never named until synced) |
 //! | One block of a cell | Made again when it is read or scrubbed | (the same) |
 //! | More of a cell | The store fails when it needs those pages | (the same) |
@@ -27,10 +28,22 @@ use super::log::dump::{self, DAMAGED_LOG};
 use super::log::layout::{Commit, HEAD_BLOCKS};
 use super::map::block::Block;
 use super::store::{Flaws, Store};
-use crate::disk::{Disk, File, Op};
+use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::Position;
 use crate::opening::{Mend, read_checkpoint, read_superblock, run_all};
 use crate::{OpenError, Tuning, offset_of, zeros};
+
+/// What the end of the log cannot show by itself, since a power loss may leave a sector unreadable.
+#[derive(Default)]
+pub struct Doubts {
+    /// The commit that the owner knows to be durable is among the last.
+    pub has_named_commit: bool,
+    /// A commit was kept although its data cannot be read, and nothing shows that it was ever durable.
+    /// [`recover_without_unreadable`] drops it.
+    pub has_unreadable_data: bool,
+    /// This error hides whether there is one more commit. [`Recovered::start`] writes over that place.
+    pub unreadable_end: Option<DiskError>,
+}
 
 /// A store as it was found. Nothing has been written to it yet.
 pub struct Recovered {
@@ -41,6 +54,7 @@ pub struct Recovered {
     pub put_back: u64,
     /// Blocks of the last commits that lack their data. Those commits are kept all the same.
     pub damaged: Vec<Block>,
+    pub doubts: Doubts,
     /// The files may be copies, which [`Self::start`] reads in full before it believes them.
     pub is_copied: bool,
     /// A conversion has just looked for missing data.
@@ -63,6 +77,22 @@ pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
 /// `durable` is what [`Store::durable_commit`] once said. If the log has that commit, then no data
 /// up to there is torn, and what is wrong with it costs only those blocks.
 pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Recovered, OpenError> {
+    recover_as(disk, durable, false)
+}
+
+/// The same, but after that commit, data that cannot be read counts as torn too.
+pub fn recover_without_unreadable(
+    disk: &mut dyn Disk,
+    durable: Option<u64>,
+) -> Result<Recovered, OpenError> {
+    recover_as(disk, durable, true)
+}
+
+fn recover_as(
+    disk: &mut dyn Disk,
+    durable: Option<u64>,
+    drops_unreadable: bool,
+) -> Result<Recovered, OpenError> {
     let (superblock, good_copy, lacks_superblock) = read_superblock(disk)?;
     if superblock.is_older() {
         return Err(OpenError::Version(superblock.version));
@@ -75,6 +105,7 @@ pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Reco
         torn_commits: 0,
         put_back: 0,
         damaged: Vec::new(),
+        doubts: Doubts::default(),
         is_copied: false,
         is_checked: false,
         end: superblock.checkpoint.through,
@@ -84,7 +115,7 @@ pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Reco
         mends,
         unwritten: Vec::new(),
     };
-    recovered.replay_tail(disk, durable)?;
+    recovered.replay_tail(disk, durable, drops_unreadable)?;
     Ok(recovered)
 }
 
@@ -93,21 +124,31 @@ impl Recovered {
         self.contents.volume_blocks
     }
 
-    fn replay_tail(&mut self, disk: &mut dyn Disk, durable: Option<u64>) -> Result<(), OpenError> {
+    fn replay_tail(
+        &mut self,
+        disk: &mut dyn Disk,
+        durable: Option<u64>,
+        drops_unreadable: bool,
+    ) -> Result<(), OpenError> {
         let tail =
             tail::read(disk, self.contents.recent.zones.clone(), &self.checkpoints.superblock)?;
         let named = tail.commits.iter().find(|it| Some(it.end.hash) == durable);
         let (durable_until, intact) =
             (named.map_or(0, |it| it.end.block), tail.commits.len() as u64);
+        self.doubts.has_named_commit = named.is_some() || durable == Some(self.end.hash);
+        self.doubts.unreadable_end = tail.unreadable_end;
         for found in tail.commits {
             let (is_vouched_for, is_durable) =
                 (self.end.block < tail.synced, self.end.block < durable_until);
-            if found.may_be_torn && !is_vouched_for && !is_durable {
+            let is_in_doubt = !found.damaged.is_empty() && !is_vouched_for && !is_durable;
+            if is_in_doubt && (found.may_be_torn || drops_unreadable) {
+                self.doubts.unreadable_end = None;
                 break;
             }
+            self.doubts.has_unreadable_data |= is_in_doubt;
             self.take(&found.commit, found.end)?;
             self.commits += 1;
-            if is_durable && !is_vouched_for {
+            if !is_vouched_for {
                 self.damaged.extend(Block::all(found.damaged));
             }
             let judge =
@@ -152,6 +193,7 @@ impl Recovered {
                 (start..end.block).map_while(|it| self.contents.recent.zones.address(it));
             self.unwritten.extend(Vec::from_iter(addresses.zip(blocks)).into_iter().rev());
             self.put_back += 1;
+            self.doubts.unreadable_end = None;
         }
         Ok(())
     }

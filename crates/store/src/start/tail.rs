@@ -11,6 +11,7 @@ use crate::disk::{Disk, DiskError, Outcome};
 use crate::entry::{Address, Entry, SUPERBLOCKS, Source};
 use crate::format::{self, Position, Superblock};
 use crate::io::gather::gather_now;
+use crate::io::retries::reread;
 use crate::log::dump::{self, DAMAGED_LOG};
 use crate::log::layout::{Commit, HEAD_BLOCKS, Head};
 use crate::opening::Mend;
@@ -33,6 +34,8 @@ pub(super) struct Tail {
     pub(super) synced: u64,
     /// Bad sectors beyond its end. Writing to one has the disk replace it.
     pub(super) mends: Vec<Mend>,
+    /// This error has hidden whether another commit follows.
+    pub(super) unreadable_end: Option<DiskError>,
 }
 
 pub(super) struct Found {
@@ -64,16 +67,29 @@ pub(super) fn read(
     let (store_id, mut end) = (superblock.store_id, superblock.checkpoint.through);
     let (ahead, unreadable) = Default::default();
     let mut reader = Reader { disk, zones, store_id, first: end.block, ahead, unreadable };
-    let mut tail =
-        Tail { commits: Vec::new(), strays: 0, synced: superblock.synced, mends: Vec::new() };
+    let mut tail = Tail {
+        commits: Vec::new(),
+        strays: 0,
+        synced: superblock.synced,
+        mends: Vec::new(),
+        unreadable_end: None,
+    };
     while let Some(found) = reader.commit(end)? {
         (end, tail.synced) = (found.end, tail.synced.max(found.commit.chain.synced));
         tail.commits.push(found);
     }
+    // The parity would have made up for one block.
+    tail.unreadable_end = reader.unreadable.values().nth(1).cloned();
     let mut reads_any = false;
     // Any intact head can vouch, even one beyond a gap: that is how a gap is told from a tail.
     for position in end.block..reader.zones.end() {
-        let Some((address, found)) = reader.blocks(position..position + 1).pop() else { break };
+        let Some((address, mut found)) = reader.blocks(position..position + 1).pop() else { break };
+        if found.is_err()
+            && !reader.unreadable.contains_key(&address)
+            && reader.unreadable.len() <= MOST_UNREADABLE
+        {
+            found = reread(|| reader.read_anew(address), Result::is_ok);
+        }
         reads_any |= found.is_ok();
         reader.unreadable.extend(found.clone().err().map(|error| (address, error)));
         let head = found.ok().and_then(|it| Some(format::unframe::<Head>(store_id, &it)?.0));
@@ -84,8 +100,8 @@ pub(super) fn read(
     // A zone is used again with the bad sectors that it has gained, so they may lie where no commit is yet.
     // They count as blocks with the wrong bytes do. But an error that passes could hide a sound commit.
     let is_failing = !reads_any || reader.unreadable.len() > MOST_UNREADABLE;
-    for (address, error) in reader.unreadable {
-        if is_failing || gather_now(reader.disk, vec![address])[0].is_ok() {
+    for (address, error) in std::mem::take(&mut reader.unreadable) {
+        if is_failing || reader.read_anew(address).is_ok() {
             return Err(error.into());
         }
         let (file, offset) = (address.file, address.offset());
@@ -115,6 +131,10 @@ impl Reader<'_> {
         self.ahead.iter().zip(positions).map(|(it, _)| it.clone()).collect()
     }
 
+    fn read_anew(&mut self, address: Address) -> Outcome {
+        gather_now(self.disk, vec![address]).remove(0)
+    }
+
     /// The frame with parity that lies there, if it is right or can be made so.
     fn frame(
         &mut self,
@@ -122,13 +142,22 @@ impl Reader<'_> {
         is_right: impl Fn(&[u8]) -> bool,
         mends: &mut Vec<Mend>,
     ) -> Result<Option<Bytes>, OpenError> {
-        let blocks = self.blocks(positions);
-        let as_read =
-            Vec::from_iter(blocks.iter().map(|it| it.1.as_deref().unwrap_or(&[0; BLOCK_BYTES])));
-        let as_read = Bytes::from(as_read.concat());
-        let intact = is_right(&as_read)
-            .then(|| as_read.clone())
-            .or_else(|| format::mend(&as_read, is_right));
+        let (mut blocks, mut is_first) = (self.blocks(positions), true);
+        let read = || {
+            if !std::mem::take(&mut is_first) {
+                let anew = gather_now(self.disk, blocks.iter().map(|it| it.0).collect());
+                blocks.iter_mut().zip(anew).for_each(|((_, old), new)| *old = new.or(old.clone()));
+            }
+            let as_read = Vec::from_iter(
+                blocks.iter().map(|it| it.1.as_deref().unwrap_or(&[0; BLOCK_BYTES])),
+            );
+            let as_read = Bytes::from(as_read.concat());
+            let intact = is_right(&as_read)
+                .then(|| as_read.clone())
+                .or_else(|| format::mend(&as_read, &is_right));
+            (as_read, intact)
+        };
+        let (as_read, intact) = reread(read, |it| it.1.is_some());
         let Some(frame) = intact else {
             self.unreadable.extend(blocks.into_iter().filter_map(|it| Some((it.0, it.1.err()?))));
             return Ok(None);
@@ -176,9 +205,16 @@ impl Reader<'_> {
         let (mut damaged, mut may_be_torn, mut data) = (Vec::new(), false, data.into_iter());
         for (change, written) in decoded.iter().filter_map(|it| Some((it, it.written()?))) {
             let (address, found) = data.next().ok_or(DAMAGED_LOG)?;
-            let is_right =
-                found.as_ref().is_ok_and(|it| checksum(written.block, it) == written.checksum);
-            if !is_right && matches!(change, Change::Put(..)) {
+            let is_right = |found: &Outcome| {
+                !matches!(change, Change::Put(..))
+                    || found
+                        .as_ref()
+                        .is_ok_and(|it| checksum(written.block, it) == written.checksum)
+            };
+            let mut ahead = Some(found);
+            let found =
+                reread(|| ahead.take().unwrap_or_else(|| self.read_anew(address)), is_right);
+            if !is_right(&found) {
                 damaged.push((
                     written.block,
                     Entry {

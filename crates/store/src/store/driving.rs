@@ -61,8 +61,9 @@ impl Store {
                 }
             }
             Reader::Lot => {
-                let io = self.failure.is_none().then_some(io);
-                self.flaws.damaged_metadata += self.parking.read(&found, contents, io)?;
+                let may_write = self.failure.is_none();
+                self.flaws.damaged_metadata +=
+                    self.parking.read(now, &found, contents, may_write, io)?;
             }
             _ if self.failure.is_some() => {}
             Reader::Repair(id) => self.repairs.checked(id, found, &mut self.reads, io),

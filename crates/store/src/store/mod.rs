@@ -265,9 +265,15 @@ impl Store {
     /// Rewrites a damaged block in place, which mends every version that has it. It finishes like a
     /// read of nothing. Returns `None` if the data is not that block's.
     pub fn repair(&mut self, block: u32, sum: u32, data: Bytes) -> Option<ReadId> {
-        let fits = data.len() == BLOCK_BYTES && checksum(block, &data) == sum;
+        self.repair_from(block, sum, vec![data])
+    }
+
+    /// The same, given several that differ and all have its checksum. It takes one only if the others can be read here.
+    pub fn repair_from(&mut self, block: u32, sum: u32, offers: Vec<Bytes>) -> Option<ReadId> {
+        let fits = |data: &Bytes| data.len() == BLOCK_BYTES && checksum(block, data) == sum;
+        let fits = !offers.is_empty() && offers.iter().all(fits);
         let id = (fits && self.failure.is_none()).then(|| self.reads.take_id())?;
-        self.repairs.add(id, (block, sum), Some(data));
+        self.repairs.add(id, (block, sum), offers);
         Some(id)
     }
 
@@ -277,11 +283,7 @@ impl Store {
         let mut entries = Vec::new();
         for (block, sum) in Vec::from_iter(self.unmoved.untold.iter().copied().take(most)) {
             let Some(view) = self.map().load(block..block + 1) else { continue };
-            for entry in view.entries_of(block).filter(|it| it.checksum == sum) {
-                if !entries.contains(&(block, entry)) {
-                    entries.push((block, entry));
-                }
-            }
+            entries.extend(view.find(block, sum).into_iter().map(|it| (block, it)));
             self.unmoved.untold.remove(&(block, sum));
         }
         entries

@@ -36,6 +36,7 @@ use super::contents::change::Change;
 use super::contents::directory::Segment;
 use super::deposits::{Deposits, Series};
 use super::entry::overlap;
+use super::io::retries::may_pass;
 use super::io::{Io, Reader, VisitId};
 use super::log::commit::Commits;
 use super::map::cache::Cache;
@@ -464,13 +465,15 @@ impl Sweep {
         (contents, cache): (&Contents, &mut Cache),
         io: &mut Io,
     ) -> Result<(), DiskError> {
-        match self.visit(id).read(found, cache) {
-            Err(error) if found.iter().any(Result::is_err) => {
-                io.gather_later(now, Reader::Segments(id), self.visit(id).addresses(contents));
-                self.bear_with(now, error)
-            }
-            result => result,
+        let visit = self.visit(id);
+        let Err(error) = visit.read(found, cache) else { return Ok(()) };
+        visit.wrong_since =
+            visit.wrong_since.or(Some(now)).filter(|_| found.iter().all(Result::is_ok));
+        if visit.wrong_since.is_some_and(|since| !may_pass(now, since, found)) {
+            return Err(error);
         }
+        io.gather_later(now, Reader::Segments(id), visit.addresses(contents));
+        self.bear_with(now, error)
     }
 
     pub(crate) fn data_read(

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -60,6 +61,8 @@ pub(super) struct Visit {
     pub(super) merger: Merger,
     /// All that it wrote is durable.
     pub(super) is_done: bool,
+    /// Since when its pages have been read without an error, and been wrong.
+    pub(super) wrong_since: Option<Duration>,
 }
 
 impl Visit {
@@ -83,6 +86,7 @@ impl Visit {
             cut,
             next_read,
             is_done: false,
+            wrong_since: None,
         }
     }
 

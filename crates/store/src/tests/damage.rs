@@ -275,3 +275,22 @@ fn read_errors_that_pass_never_make_a_start_drop_a_commit() {
         }
     }
 }
+
+#[test]
+fn a_repair_tells_two_versions_with_one_checksum_apart() {
+    let mut seen = std::collections::BTreeMap::new();
+    let twin = |new| Some([seen.insert(crate::checksum(0, &data(new)), new)?, new]);
+    let [old, new] = (1..).find_map(twin).unwrap();
+    for offers in [vec![data(new)], vec![data(old), data(new)]] {
+        let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+        rig.write([(0, old)]);
+        let snapshot = rig.store.branch(rig.store.contents().volume());
+        rig.write([(0, new)]);
+        let address = super::read_errors::address_of(&mut rig, 0);
+        rig.disk.flip(address, &mut rig.rng);
+        rig.store.repair_from(0, crate::checksum(0, &data(new)), offers).unwrap();
+        rig.wait_for(|store| store.finished_reads().pop());
+        assert_eq!(rig.read(0..1), [(0, Some(new))]);
+        assert_eq!(value_in(rig.store.contents(), &mut rig.disk, snapshot, 0), Some(old));
+    }
+}

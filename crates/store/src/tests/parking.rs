@@ -100,3 +100,17 @@ fn the_scrub_mends_any_one_block_of_parked_marks() {
     }
     assert_eq!(read_back(&mut rig, copy), few_marks());
 }
+
+#[test]
+fn reads_that_fail_or_lie_for_a_moment_only_delay_parked_marks() {
+    for lies in [false, true] {
+        let (mut rig, copy) = with_a_copy(Tuning::tiny(), &few_marks());
+        park(&mut rig, copy);
+        rig.disk.flaky = Some((100, lies, rig.rng.fork()));
+        assert!(rig.store.map().changed_from(copy, 0).is_none());
+        rig.pass(Duration::from_secs(1));
+        rig.disk.flaky = None;
+        assert_eq!(read_back(&mut rig, copy), few_marks());
+        assert_eq!(rig.store.failure(), None);
+    }
+}

@@ -14,7 +14,7 @@ use crate::{Record, Tuning};
 const BLOCKS: u32 = 40;
 const SECOND: Duration = Duration::from_secs(1);
 
-fn address_of(rig: &mut Rig, block: u32) -> Address {
+pub(super) fn address_of(rig: &mut Rig, block: u32) -> Address {
     let volume = rig.store.contents().volume();
     let entry = rig.look_up(|map| map.load(block..block + 1)?.entry(volume, block));
     let Source::Disk(address) = entry.source else { panic!("it is not written") };
@@ -182,4 +182,17 @@ fn a_visit_that_is_made_again_keeps_what_the_first_has_moved() {
     rig.disk.unreadable.insert(logged);
     rig.sweep_all();
     assert_eq!((rig.read(5..6), rig.store.contents().lost_blocks()), (vec![(5, Some(2))], 0));
+}
+
+#[test]
+fn a_start_drops_nothing_for_reads_that_fail_or_lie_now_and_then() {
+    for (seed, lies) in (0..60).zip([false, true].into_iter().cycle()) {
+        let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+        (1..=2).for_each(|value| write_all(&mut rig, value));
+        rig.disk.flaky = Some((20, lies, Rng::with_seed(seed)));
+        rig.restart();
+        rig.disk.flaky = None;
+        assert!(rig.store.flaws().data.is_empty());
+        assert_all(&mut rig, 2);
+    }
 }

@@ -81,6 +81,13 @@ impl Schedule {
                 world.fail_disk(side, Some(rng.u32(..8)));
                 &[Mend::Repair(side)]
             }
+            Act::FailReads if super::BAD_READ_SEEDS.contains(&world.setup.seed) => {
+                match rng.bool() {
+                    true => world.fail_some_reads(side, pick(rng, &[5, 30]), rng.bool()),
+                    false => world.fail_reads_in_log(side, rng.usize(..80), pick(rng, &[1, 4, 40])),
+                }
+                &[Mend::Reads(side), Mend::Restart(side)]
+            }
             Act::FailReads => {
                 world.fail_reads(side, true);
                 &[Mend::Reads(side)]

@@ -47,6 +47,9 @@ pub const GROWING_SEEDS: Range<u64> = 6_000_000_000_000..7_000_000_000_000;
 /// Every other has snapshots too.
 pub const ORDERING_SEEDS: Range<u64> = 11_000_000_000_000..12_000_000_000_000;
 
+/// In these only some reads fail, or return wrong bytes, under the sweep and under a start too.
+pub const BAD_READ_SEEDS: Range<u64> = 17_000_000_000_000..18_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -326,7 +329,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         _ => {}
     }
     let has_snapshots = SNAPSHOT_SEEDS.contains(&seed)
-        || ([DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS].iter().any(|it| it.contains(&seed))
+        || ([BAD_READ_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS]
+            .iter()
+            .any(|it| it.contains(&seed))
             && seed % 2 == 1);
     if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the short patience, it leaves at every step of everything.
@@ -343,6 +348,9 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     let mut acts = Vec::from_iter(acts.chain(always));
     if has_trims {
         acts.extend([(Act::Zero, rng.u32(10..=80)), (Act::Extents, 5)]);
+    }
+    if BAD_READ_SEEDS.contains(&seed) {
+        acts.push((Act::FailReads, rng.u32(3..=20)));
     }
     if has_snapshots {
         let weights = [(Act::Snapshot, 30), (Act::Release, 8), (Act::ReadImage, 30)];

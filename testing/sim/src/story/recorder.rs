@@ -100,6 +100,8 @@ steps! {
     hang_memos_syncs(side: Side, hung: bool);
     fail_disk(side: Side, after: Option<u32>);
     fail_reads(side: Side, fails: bool);
+    fail_some_reads(side: Side, percent: u8, lies: bool);
+    fail_reads_in_log(side: Side, first: usize, pages: usize);
     break_disk(side: Side);
     limit_disk(side: Side, room_blocks: Option<usize>);
     refuse_on_disk(side: Side, percent: u8);

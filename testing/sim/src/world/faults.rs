@@ -6,6 +6,7 @@ use twinvol_mirror::{Entropy, Event, Export, Identity, Node, Offline, Opened, St
 use twinvol_store::disk::{File, Op};
 use twinvol_store::{BLOCK_BYTES, checksum, offset_of};
 
+use super::bad_reads::{BadReads, Starting};
 use super::{Due, World};
 use crate::Side;
 use crate::disk::{Doomed, SimDisk};
@@ -70,7 +71,13 @@ impl World {
         let config = machine.config(side, &self.setup);
         let memo = self.open_memo(side);
         let machine = &mut self.machines[side];
-        match Node::open(&mut machine.disk, config, memo.as_deref(), entropy) {
+        let (bad_reads, rng) = (&machine.bad_reads, &mut self.rng);
+        let mut disk = Starting { disk: &mut machine.disk, bad_reads, rng, struck: Vec::new() };
+        let opened = Node::open(&mut disk, config, memo.as_deref(), entropy);
+        // Only sectors that fail every read may stop it.
+        let is_blind = !disk.struck.is_empty() && matches!(bad_reads, BadReads::InLog(_));
+        let struck = disk.struck;
+        match opened {
             Ok(node) => {
                 machine.wake = Some(self.now);
                 (machine.unwritten, machine.dropped) = Default::default();
@@ -79,12 +86,18 @@ impl World {
                 let in_reach = self.has_no_fault();
                 self.show(side, &[], |oracle, sight| oracle.started(side, sight, in_reach));
                 self.recovered(side);
+                for op in struck {
+                    self.oracle.disk_erred(side, &self.machines[side].disk.pages_under(&op));
+                }
             }
             Err(error) => {
                 self.trace(format_args!("{side} refuses to start: {error}"));
                 self.close_memo(side);
                 self.coverage.count("recovery", "refused");
-                assert!(self.oracle.may_refuse_to_open(side), "{side} cannot start: {error}");
+                assert!(
+                    is_blind || self.oracle.may_refuse_to_open(side),
+                    "{side} cannot start: {error}"
+                );
             }
         }
     }
@@ -388,6 +401,7 @@ impl World {
         self.trace(format_args!("{side}'s disk fails reads: {fails}"));
         self.machines[side].fails_reads = fails;
         self.machines[side].spared = &[];
+        self.machines[side].bad_reads = BadReads::All;
     }
 
     /// The same, but the node still knows which blocks it cannot read.

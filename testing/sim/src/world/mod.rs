@@ -1,5 +1,6 @@
 //! Two machines, the link between them and one clock: the driver's part, played from a seed.
 
+mod bad_reads;
 mod clients;
 mod connections;
 mod delivery;
@@ -181,6 +182,7 @@ struct Machine {
     /// It fails every operation.
     dead: bool,
     fails_reads: bool,
+    bad_reads: bad_reads::BadReads,
     /// Those of these files succeed all the same.
     spared: &'static [File],
     failed_operations: u64,
@@ -741,7 +743,8 @@ impl World {
         let is_write = matches!(op, Op::Write { .. } | Op::WriteDurably { .. });
         let is_sync = matches!(op, Op::Sync { .. } | Op::WriteDurably { .. });
         let is_blind = machine.fails_reads
-            && matches!(op, Op::Read { file, .. } if !machine.spared.contains(&file));
+            && matches!(op, Op::Read { file, .. } if !machine.spared.contains(&file))
+            && machine.bad_reads.strikes(&op, &mut self.rng);
         let fails = machine.dead || is_blind || machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
         let outcome = if fails {
@@ -755,8 +758,10 @@ impl World {
                 machine.refused_at = Some(self.now);
             }
             self.oracle.disk_erred(side, &machine.disk.pages_under(&op));
+            let outcome =
+                if is_blind { &machine.bad_reads } else { &bad_reads::BadReads::All }.outcome(&op);
             machine.disk.abandon(op, issued, &mut self.rng);
-            Err(DiskError::Io("input/output error".into()))
+            outcome
         } else if machine.disk.refuses(&op, &mut self.rng) {
             machine.disk.refuse(op, issued, &mut self.rng);
             Err(DiskError::NoSpace)

@@ -5,6 +5,7 @@ mod as_shown;
 mod audit;
 mod audit_log;
 mod backups;
+mod bad_sectors;
 mod bare;
 mod baton;
 mod behind;

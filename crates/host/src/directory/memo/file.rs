@@ -1,7 +1,6 @@
 //! Opening, writing and syncing the memo's file.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writing};
 use twinvol_mirror::{Node, SaveId};
 
+use super::reading::{may_lack_last_save, read, replace_bad_sectors};
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, is_from, touched, written_at};
 use super::word::Word;
@@ -53,16 +53,18 @@ pub struct Written {
 impl MemoFile {
     /// Also returns the memo that was last saved, which is empty if it is damaged.
     pub fn open(path: PathBuf) -> Result<(MemoFile, Option<Vec<u8>>)> {
-        let contents = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let found = Found::in_file(&contents);
-        if found == Found::Damaged {
+        let reading = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let (contents, is_lost) = (&reading.bytes, may_lack_last_save(&path, &reading));
+        let found = Found::in_file(contents);
+        if found == Found::Damaged || is_lost {
             log!("WARNING: {} is damaged; going by what the store knows", path.display());
         }
         let newest = found.newest().map(|newest| newest.sequence);
         let touched_at = newest.and_then(|sequence| unexplained_change(&path, sequence));
+        if !reading.unreadable.is_empty() {
+            log!("WARNING: cannot read all of {}; check its disk", path.display());
+            let _or_saves_fail_and_say_so = replace_bad_sectors(&path, &reading);
+        }
         if let Some(sequence) = touched_at.and(newest) {
             log!("{} was changed after its last save, and may be a backup", path.display());
             let is_in_doubt =
@@ -70,12 +72,12 @@ impl MemoFile {
             if is_in_doubt {
                 log!("or else it was touched, or its disk stalled, as the machine went down");
             }
-            if let Err(error) = renew(&path, &contents, is_in_doubt) {
+            if let Err(error) = renew(&path, contents, is_in_doubt) {
                 log!("WARNING: cannot make {} anew: {error:#}", path.display());
             }
         }
         let (late, trusted) =
-            (newest.and(late_memo(&path)), newest.filter(|_| touched_at.is_none()));
+            (newest.and(late_memo(&path)), newest.filter(|_| touched_at.is_none() && !is_lost));
         let stamp = Stamp::beside(&path);
         let is_stamped = |sequence| {
             stamp.as_ref().is_some_and(|it| it.is_untouched && !it.is_open && it.is_by(sequence))
@@ -102,6 +104,7 @@ impl MemoFile {
         let is_in_file = late.as_ref().is_none_or(|late| memo.take_in(late).is_ok());
         let is_taken_over = trusted.is_some() && is_stamped && is_in_file;
         memo.word.take_if(|_| is_taken_over).into_iter().for_each(Word::remove);
+        let found = if is_lost { Found::Damaged } else { found };
         Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
     }
 
@@ -121,7 +124,8 @@ impl MemoFile {
 
     /// The memo that was last saved, if there is one that can be read. It writes nothing.
     pub fn peek(path: PathBuf) -> Option<Vec<u8>> {
-        let in_file = Found::in_file(&fs::read(&path).ok()?).newest()?.memo.to_vec();
+        let reading = read(&path).ok().filter(|it| !may_lack_last_save(&path, it))?;
+        let in_file = Found::in_file(&reading.bytes).newest()?.memo.to_vec();
         late_memo(&path).or(Some(in_file))
     }
 
@@ -324,7 +328,7 @@ fn late_memo(path: &Path) -> Option<Vec<u8>> {
 }
 
 fn last_sequence(path: &Path) -> Option<u64> {
-    Some(Found::in_file(&fs::read(path).ok()?).newest()?.sequence)
+    Some(Found::in_file(&read(path).ok()?.bytes).newest()?.sequence)
 }
 
 #[cfg(test)]

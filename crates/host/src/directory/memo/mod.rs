@@ -11,6 +11,7 @@
 
 mod file;
 mod pace;
+mod reading;
 mod stamp;
 mod times;
 mod word;

@@ -1,0 +1,81 @@
+//! Sectors at the log's end that a start cannot read. A power loss may have torn them, or they may hold a sale.
+
+use twinvol_mirror::State;
+use twinvol_sim::Side::A;
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::millis;
+
+/// A sells alone, and has sold cell 0.
+fn alone(seed: u64, carries: bool) -> (Pair, twinvol_sim::WriteId) {
+    let mut setup = Setup::new(seed, Layout::dense(8));
+    setup.config.carried_bytes_per_day *= u64::from(carries);
+    // So that a commit lies in one piece.
+    setup.config.store.paging = Default::default();
+    let mut pair = Pair::level_with(setup);
+    pair.separate();
+    let sale = pair.write(A, 0);
+    pair.run_for(millis(3000));
+    (pair, sale)
+}
+
+fn restart(pair: &mut Pair) {
+    pair.start(A);
+    pair.until(|world| world.state(A) == Some(State::Separated));
+}
+
+#[test]
+fn a_torn_sector_under_an_unanswered_write_costs_no_older_sale() {
+    for (seed, carries) in (0..4).zip([false, true].into_iter().cycle()) {
+        let (mut pair, older) = alone(seed, carries);
+        let end = pair.last_logged_data(A);
+        pair.hang_disk(A, true);
+        pair.begin_write(A, 0);
+        pair.run_for(millis(50));
+        pair.hang_memo(A, true);
+        pair.hang_disk(A, false);
+        pair.until(|world| world.last_logged_data(A) != end);
+        pair.lose_power(A);
+        pair.hang_memo(A, false);
+        let data = pair.last_logged_data(A).unwrap();
+        pair.tear_sector(A, data);
+        restart(&mut pair);
+        // A memo that carries the write puts it back.
+        assert_eq!(pair.read(A, 0) > older, carries);
+    }
+}
+
+#[test]
+fn a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_bad_sector() {
+    let (mut pair, _) = alone(0, false);
+    pair.hang_memo(A, true);
+    pair.write(A, 1);
+    let sale = pair.write(A, 0);
+    pair.lose_power(A);
+    pair.hang_memo(A, false);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.fail_reads_in_log(A, data, 1);
+    restart(&mut pair);
+    assert_eq!(pair.status(A).lost_blocks, 1);
+    pair.fail_reads(A, false);
+    assert_eq!(pair.read(A, 0), sale);
+}
+
+#[test]
+fn a_start_does_not_write_over_a_sale_whose_head_it_cannot_read() {
+    for is_late in [false, true] {
+        let (mut pair, _) = alone(0, false);
+        pair.hang_memo(A, is_late);
+        pair.write(A, 1);
+        let sale = pair.write(A, 0);
+        pair.lose_power(A);
+        pair.hang_memo(A, false);
+        let data = pair.last_logged_data(A).unwrap();
+        pair.fail_reads_in_log(A, data - 2, 2);
+        pair.start(A);
+        assert!(pair.node(A).is_none());
+        pair.fail_reads(A, false);
+        restart(&mut pair);
+        assert_eq!(pair.read(A, 0), sale);
+    }
+}
