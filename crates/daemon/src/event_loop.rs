@@ -455,6 +455,7 @@ impl EventLoop {
         }
         [
             self.node.next_deadline(),
+            self.node.next_glance(),
             service_due,
             self.link.deadline(wish),
             self.clients.deadline(now, &self.node),

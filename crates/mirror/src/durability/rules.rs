@@ -79,6 +79,11 @@ impl<'a> Durability<'a> {
         self.memo.saves.may_soon_be_late()
     }
 
+    /// Replies have waited so long for a save, and still do.
+    pub(crate) fn memo_is_awaited_for(self, time: Duration) -> bool {
+        self.memo.saves.is_awaited_for(time)
+    }
+
     /// Its disk has failed or hangs, by the same measure as the data disk.
     pub(crate) fn memo_is_out(self) -> bool {
         self.memo.saves.is_out(self.disk_timeout)

@@ -97,6 +97,10 @@ impl Saves {
         self.is_late() || self.is_stuck_for(PATIENCE / 2)
     }
 
+    pub(super) fn is_awaited_for(&self, time: Duration) -> bool {
+        self.has_taken(self.saved.max(self.waived), time)
+    }
+
     pub(super) fn is_out(&self, disk_timeout: Duration) -> bool {
         self.is_stuck_for(disk_timeout.max(PATIENCE))
     }

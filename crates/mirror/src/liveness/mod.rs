@@ -5,7 +5,8 @@
 //! a slow peer, with what `width` and `way_out` have measured, and `lag` when it only warns.
 //!
 //! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
-//! `carriage` and the clients' `pace`, and `relapses` when it tries again.
+//! `carriage` and the clients' `pace`, and `relapses` when it tries again. `standstill` is the view of the
+//! node that it leaves.
 
 mod carriage;
 mod impatience;
@@ -16,6 +17,7 @@ mod patience;
 mod periods;
 mod relapses;
 mod reprieve;
+mod standstill;
 mod timers;
 mod way_out;
 mod width;
@@ -27,6 +29,7 @@ pub(crate) use self::lease::{Grant, Lease};
 pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
 pub(crate) use self::reprieve::Reprieve;
+pub(crate) use self::standstill::Standstill;
 pub(crate) use self::timers::Timers;
 pub(crate) use self::way_out::Word;
 pub(crate) use self::writers::Writers;

@@ -81,6 +81,11 @@ impl Periods {
         self.link_timeout / 2
     }
 
+    /// The same beside a peer that waits only so long. No timer can tell less than the least from a sleep.
+    pub(crate) fn late_beside(self, peers_patience: Duration) -> Duration {
+        (peers_patience / 4 * 3).max(Duration::from_millis(8)).min(self.late())
+    }
+
     /// After its process has not run for this long, the peer has gone on without it.
     pub(crate) fn pause(self) -> Duration {
         self.silence()
@@ -161,6 +166,13 @@ impl Periods {
     /// The same while the link delivers.
     pub(crate) fn for_peer(self) -> Duration {
         self.peer_patience.max(self.patience)
+    }
+
+    /// Of a node that does not say.
+    pub(crate) const ASSUMED_FOR_PEER: Duration = Duration::from_millis(250);
+
+    pub(crate) fn short_for_peer(self) -> Option<Duration> {
+        Some(self.for_peer()).filter(|&it| it < Self::ASSUMED_FOR_PEER)
     }
 
     /// While it waits, it pings its peer so often. That also shows TCP a lost packet, each way.

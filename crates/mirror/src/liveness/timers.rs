@@ -20,7 +20,7 @@ pub(crate) struct Timers {
     pub(crate) next_call: Duration,
     /// When this node last stood still for so long that its clients may have given up.
     pub(crate) woke_at: Duration,
-    /// When its disk last held writes up for that long. That makes them late, and nothing more.
+    /// When its disk last held writes up for that long. That is not the peer's fault.
     pub(crate) stalled_at: Duration,
     /// Until then, a memo that hangs counts as hanging together with the data disk.
     pub(crate) awaits_memo_until: Duration,

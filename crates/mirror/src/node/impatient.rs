@@ -99,6 +99,8 @@ impl Node {
         let now = self.parts.out.now;
         self.memory.peer_is_impatient =
             session.peer_is_impatient().unwrap_or(self.memory.peer_is_impatient);
+        self.standstill.peers_patience =
+            session.peers_patience().or(self.standstill.peers_patience);
         let is_impatient = self.memory.is_impatient;
         let is_resting =
             is_impatient && session.may_put_off_feed() && self.impatience.puts_off_feed(now);

@@ -21,6 +21,7 @@ impl Node {
             LeaseMessage::Grant { asked_at_micros, length_micros } => {
                 let [asked_at, length] =
                     [asked_at_micros, length_micros].map(Duration::from_micros);
+                self.standstill.note_lease(length);
                 self.lease.take(now, asked_at, length)
             }
             LeaseMessage::Goodbye => {

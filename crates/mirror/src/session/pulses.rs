@@ -7,7 +7,7 @@ use twinvol_store::Set;
 use super::state::Session;
 use crate::api::Lane;
 use crate::feed::Inbound;
-use crate::liveness::Word;
+use crate::liveness::{Periods, Word};
 use crate::parts::Parts;
 use crate::versions::Versions;
 use crate::wire::{Message, Pulse, micros};
@@ -34,6 +34,7 @@ impl Session {
             is_impatient: self.is_impatient,
             wants_feed: self.holds_clients(versions) && parts.writes.oldest_queued().is_some(),
             at_micros: Some(micros(parts.out.now)),
+            short_peer_patience_micros: versions.config().periods().short_for_peer().map(micros),
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {
@@ -89,6 +90,12 @@ impl Session {
 
     pub(crate) fn peer_is_impatient(&self) -> Option<bool> {
         self.peers_pulse.map(|pulse| pulse.is_impatient)
+    }
+
+    /// It waits at least so long for this node's disk.
+    pub(crate) fn peers_patience(&self) -> Option<Duration> {
+        let short = self.peers_pulse?.short_peer_patience_micros;
+        Some(short.map_or(Periods::ASSUMED_FOR_PEER, Duration::from_micros))
     }
 
     /// This node's feed has yet to start, and no write or decision on either node waits for that.

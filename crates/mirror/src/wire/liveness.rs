@@ -46,6 +46,9 @@ pub(crate) struct Pulse {
     /// By the sender's own clock. See `liveness::way_out`.
     #[n(11)]
     pub(crate) at_micros: Option<u64>,
+    /// How long the sender waits for a disk, if that is less than 0.2.0 does by default.
+    #[n(12)]
+    pub(crate) short_peer_patience_micros: Option<u64>,
 }
 
 /// It is answered at once, with a heartbeat.

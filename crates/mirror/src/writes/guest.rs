@@ -33,6 +33,7 @@ impl Writes {
                 self.noting.push((versions.save_watermark(), write));
             }
             Err(_) if write.is_abandoned => self.finish(out, write, Err(RequestError::Abandoned)),
+            Err(_) if write.is_overtaken => self.finish(out, write, Err(RequestError::Overtaken)),
             Err(error) => self.finish(out, write, Err(error)),
         }
         Ok(())

@@ -58,6 +58,27 @@ impl Writes {
         matches!(write.origin, Origin::Client(caller) if self.late.is_late(caller.sent_after))
     }
 
+    /// This node has stood still until `now`, in a session whose leader may have written alone meanwhile.
+    pub(crate) fn make_late(&mut self, now: Duration) {
+        self.late.stood_still(now);
+    }
+
+    /// Some queued write is from before that time, and the leader would not be told that it is late.
+    pub(crate) fn would_pass_for_timely(&self, time: Duration) -> bool {
+        let mut dates = self.queue.iter().filter_map(Write::caller).map(|it| it.sent_after);
+        dates.any(|sent_after| sent_after < time && !self.late.is_late(sent_after))
+    }
+
+    /// On a follower: the leader writes alone no more.
+    pub(crate) fn has_seen_feed(&self) -> bool {
+        self.seen.is_some()
+    }
+
+    /// The process has not run for so long that its clients may have turned to the peer.
+    pub(crate) fn woke(&mut self, now: Duration) {
+        self.late.woke(now);
+    }
+
     /// The volume is about to become the replica, or a merge with it.
     pub(crate) fn switching(&mut self, versions: &Versions, now: Duration) {
         let replica = versions.replica().expect("it is whole");
@@ -137,6 +158,7 @@ impl Writes {
 
     /// On a follower: the feed has brought a write of the leader's own clients.
     pub(crate) fn leader_wrote(&mut self, now: Duration, blocks: Range<u32>) {
+        self.late.peer_wrote(blocks.clone());
         self.unseen.leader_wrote(now, blocks);
     }
 
@@ -155,7 +177,15 @@ impl Writes {
         self.seen = seen;
         for question in std::mem::take(&mut self.to_answer) {
             let Question { token, heard, about, is_put_off } = question;
-            let awaited = self.forwarded.get(&token).filter(|write| !write.is_abandoned);
+            if let Some(write) =
+                self.forwarded.get_mut(&token).filter(|it| it.tries.write_numbers().is_empty())
+                && let Some(caller) = write.caller()
+            {
+                write.is_overtaken =
+                    self.late.was_overtaken_in_pause(caller.sent_after, write.span.blocks());
+            }
+            let awaited =
+                self.forwarded.get(&token).filter(|it| !it.is_abandoned && !it.is_overtaken);
             let caller = awaited.and_then(Write::caller);
             if caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, about)) {
                 self.to_answer.push(Question { is_put_off: true, ..question });

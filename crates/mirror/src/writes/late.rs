@@ -5,7 +5,7 @@
 //!
 //! - **The link held.** The leader has ordered a write of its own clients which the follower had not
 //!   seen when it last looked at its client. The forwarded write keeps its place while the leader
-//!   asks whether it is still awaited.
+//!   asks whether it is still awaited. One that sat through a pause is refused by its own node.
 //! - **The link was lost,** and the peer wrote alone. A write from before that is *late*, and is
 //!   refused in the blocks that the peer wrote: by the leader, and after the switch by its own node too.
 
@@ -38,6 +38,9 @@ pub(super) enum Judgement {
 pub(super) struct Late {
     /// Our clients' writes from before this are late.
     before: Duration,
+    began_at: Duration,
+    /// The end of a pause that this session has outlasted, and what the peer's clients have written since.
+    since_pause: Option<(Duration, BlockSet)>,
     /// What each recent switch has brought, with the `before` of its time.
     brought: Vec<(Duration, BlockSet)>,
     /// Changed blocks that only the peer's clients have written, through this node.
@@ -58,6 +61,7 @@ impl Late {
         if changed.is_none_or(BlockSet::is_empty) {
             self.for_peer = BlockSet::new();
         }
+        (self.began_at, self.since_pause) = (now, None);
         self.contests_all = changed.is_none();
         self.contested =
             changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
@@ -71,6 +75,30 @@ impl Late {
     pub(super) fn expire(&mut self, now: Duration) {
         self.contested.take_if(|(_, until)| now >= *until);
         self.brought.retain(|(before, _)| now < *before + CONTESTED_FOR);
+        self.since_pause.take_if(|(woke_at, _)| now >= *woke_at + CONTESTED_FOR);
+    }
+
+    /// On a follower: its clients' writes so far are late, unless the leader would refuse them all.
+    pub(super) fn stood_still(&mut self, now: Duration) {
+        if now < self.began_at + CONTESTED_FOR / 2 {
+            self.before = now;
+        }
+    }
+
+    pub(super) fn woke(&mut self, now: Duration) {
+        self.since_pause = Some((now, BlockSet::new()));
+    }
+
+    /// One of the peer's clients has written, and this volume has that.
+    pub(super) fn peer_wrote(&mut self, blocks: Range<u32>) {
+        if let Some((_, written)) = &mut self.since_pause {
+            written.insert_range(blocks);
+        }
+    }
+
+    pub(super) fn was_overtaken_in_pause(&self, sent_after: Duration, blocks: Range<u32>) -> bool {
+        (self.since_pause.as_ref())
+            .is_some_and(|(woke_at, written)| sent_after < *woke_at && written.intersects(blocks))
     }
 
     /// The volume is about to take these blocks from the peer.
@@ -87,7 +115,9 @@ impl Late {
     /// For a write of this node's own clients.
     pub(super) fn judge_own(&self, sent_after: Duration, blocks: Range<u32>) -> Judgement {
         let mut since = self.brought.iter().filter(|(before, _)| sent_after < *before);
-        if since.any(|(_, brought)| brought.intersects(blocks.clone())) {
+        if since.any(|(_, brought)| brought.intersects(blocks.clone()))
+            || self.was_overtaken_in_pause(sent_after, blocks)
+        {
             Judgement::Refuse
         } else {
             Judgement::Apply

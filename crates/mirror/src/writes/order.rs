@@ -326,6 +326,8 @@ impl Writes {
             .inspect(|&(label, write_number)| versions.keep_receipt(label, write_number));
         if token.is_none() {
             self.late.wrote(place, blocks.clone());
+        } else {
+            self.late.peer_wrote(blocks.clone());
         }
 
         self.await_disks(

@@ -32,6 +32,8 @@ pub(super) struct Write {
     /// On the leader: the write number of that trial, which neither memo is to take for acknowledged.
     pub(super) in_doubt_as: Option<WriteNumber>,
     pub(super) is_abandoned: bool,
+    /// The leader has been told not to apply it, although its client waits.
+    pub(super) is_overtaken: bool,
     pub(super) was_forwarded: bool,
     pub(super) vetting: Vetting,
 }
@@ -51,6 +53,7 @@ impl Write {
             is_trial: false,
             in_doubt_as: None,
             is_abandoned: false,
+            is_overtaken: false,
             was_forwarded: false,
             vetting: Vetting::default(),
         }

@@ -153,6 +153,7 @@ impl World {
             self.oracle.process_remembers(side);
             self.oracle.replaced(side, Some(backup.owed.clone()), true);
         }
+        self.glance_until_now(side);
         let (clock, machine) = (self.clock(side, self.now), &mut self.machines[side]);
         let config = machine.config(side, &self.setup);
         let stranded = machine.node.as_ref().expect("it is running").stranded();
@@ -276,10 +277,12 @@ impl World {
         if paused && self.machines[side].last_ran == self.machines[side].started {
             self.poll(side);
         }
+        self.glance_until_now(side);
         let machine = &mut self.machines[side];
         if machine.node.is_none() || machine.paused == paused {
             return;
         }
+        machine.has_stood_still = true;
         (machine.paused, machine.wake) = (paused, Some(self.now));
         machine.unread_since.get_or_insert(self.now);
         self.trace(format_args!("{side} paused: {paused}"));

@@ -160,6 +160,8 @@ struct Machine {
     shown: String,
     wake: Option<Duration>,
     wanted_link: bool,
+    /// It has been paused since its last turn.
+    has_stood_still: bool,
     disk: SimDisk,
     /// From a restore until the next start: the pages that were not yet durable in the backup.
     unwritten: Vec<bytes::Bytes>,
@@ -447,6 +449,16 @@ impl World {
         }
     }
 
+    /// A node looks at its clock between two turns. Nothing else follows from that, so it is no step.
+    fn glance_until_now(&mut self, side: Side) {
+        let (clock, machine) = (self.clock(side, self.now), &mut self.machines[side]);
+        if let Some(node) = machine.node.as_mut().filter(|_| !machine.has_stood_still) {
+            while node.next_glance() < clock {
+                node.glance();
+            }
+        }
+    }
+
     fn deliver(&mut self, side: Side, event: Event) {
         let at = self.now + self.delay(self.setup.burst);
         self.deliver_by(side, event, at);
@@ -558,6 +570,8 @@ impl World {
         if self.machines[side].paused || self.node(side).is_none() {
             return;
         }
+        self.glance_until_now(side);
+        self.machines[side].has_stood_still = false;
         let (space, lookups) = (self.measure_space(side), twinvol_store::lookups());
         let delivery = self.look_at_delivery(side).map(Event::Delivery);
         let machine = &mut self.machines[side];

@@ -49,6 +49,7 @@ mod resync;
 mod reused_numbers;
 mod room;
 mod service;
+mod short_pauses;
 mod short_turns;
 mod snapshots;
 mod sound_memos;

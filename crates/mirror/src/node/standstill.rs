@@ -1,0 +1,121 @@
+//! A node whose process, disk or memo has stood still, while its peer may have gone on.
+
+use std::time::Duration;
+
+use super::state::{DiskHealth, Node};
+use crate::api::LinkLoss;
+use crate::session::Session;
+
+impl Node {
+    /// A node that has just started, or has not run for so long that its peer has given up on it,
+    /// cannot know whether it is up to date.
+    pub(super) fn set_clock(&mut self, now: Duration) {
+        self.parts.out.now = now;
+        self.parts.versions.set_clock(now);
+        let (periods, limit) = (self.periods(), self.standstill_limit());
+        let Some(last) = self.timers.last_run.replace(now) else {
+            // The process before this one may have granted a lease with its last breath.
+            self.grant.until = now + periods.lease();
+            return self.look_for_peer();
+        };
+        if now > last + limit {
+            self.make_writes_late();
+            // If the link had fallen silent before, the peer goes on because of that.
+            if last <= self.timers.last_heard + periods.missed_heartbeats()
+                && now > last + self.standstill.least_downtime(periods)
+            {
+                self.standstill.pause_ended_at = Some(now);
+                self.lease.want(now);
+            }
+        }
+        // The peer counts from the last that it heard, which may be well before this gap.
+        if now > last + periods.late() {
+            self.timers.woke_at = now;
+            self.parts.writes.woke(now);
+            self.patience.start_afresh();
+            self.impatience.start_afresh();
+        }
+        if now > last + periods.pause() {
+            self.parts.versions.excuse_stall();
+            self.lose_link(LinkLoss::Paused);
+            // Time in which this process did not run is not time spent looking. And whether or not it
+            // had a link, the peer may have come and written meanwhile.
+            let was_looking = self.timers.looking_until.is_some() || self.timers.grace_until > last;
+            if was_looking || !self.has_written_apart() {
+                self.wait_for_peer();
+                self.call_after_pause();
+            }
+        }
+    }
+
+    fn standstill_limit(&self) -> Duration {
+        let from = self.timers.last_run.unwrap_or_default();
+        self.standstill.limit(from, self.periods(), &self.lease, self.memory.peer_is_impatient)
+    }
+
+    /// A sleep beyond this could hide a pause. So the driver polls by then, or calls [`Self::glance`].
+    pub fn next_glance(&self) -> Duration {
+        self.timers.last_run.map_or(Duration::MAX, |last| last + self.standstill_limit() / 2)
+    }
+
+    /// The process was running at [`Self::next_glance`].
+    pub fn glance(&mut self) {
+        self.timers.last_run = self.timers.last_run.and(Some(self.next_glance()));
+    }
+
+    /// No lease has shown that the peer waited for it.
+    pub(super) fn may_have_been_left_in_pause(&self) -> bool {
+        self.standstill.pause_ended_at.is_some_and(|at| self.lacks_lease_for(at))
+    }
+
+    /// A disk holds writes up for long enough to cost the link well before it counts as hung.
+    pub(super) fn watch_for_stalls(&mut self) {
+        let (versions, now) = (&self.parts.versions, self.parts.out.now);
+        if self.disk != DiskHealth::Good {
+            return;
+        }
+        let (stalled_for, late) = (versions.store().stalled_for(now), self.periods().late());
+        if stalled_for > late {
+            self.timers.stalled_at = now;
+        }
+        // A shorter stall counts if the peer may have left because of it.
+        let limit = late.min(
+            now.saturating_sub(self.timers.parted_at)
+                + self.standstill.limit_for_disk(self.periods()),
+        );
+        if stalled_for > limit || versions.durability().memo_is_awaited_for(limit) {
+            self.make_writes_late();
+        }
+    }
+
+    /// Those that its clients have sent so far.
+    fn make_writes_late(&mut self) {
+        let now = self.parts.out.now;
+        self.standstill.ended_at = now;
+        if self.leader_may_write_alone() {
+            self.parts.writes.make_late(now);
+        }
+    }
+
+    /// Although the link holds.
+    fn leader_may_write_alone(&self) -> bool {
+        self.phase.session().is_some_and(Session::follows)
+            && !self.parts.writes.has_seen_feed()
+            && !self.parts.hold.is_exclusive()
+    }
+
+    /// A write is late, and the leader no longer knows what it has written alone. A meeting reminds it.
+    pub(super) fn meets_again_for_late_write(&mut self) -> bool {
+        let meets_again = self.leader_may_write_alone()
+            && self.parts.writes.would_pass_for_timely(self.standstill.ended_at);
+        if meets_again {
+            self.meet_again_first();
+        }
+        meets_again
+    }
+
+    pub(super) fn meet_again_first(&mut self) {
+        self.lose_link(LinkLoss::MeetAgain);
+        self.look_for_peer();
+    }
+}

@@ -1,0 +1,137 @@
+//! A node stands still for less than its own link timeout, and its peer goes on all the same.
+
+use twinvol_mirror::{Config, Notice, Problem, RequestError, RequestId};
+use twinvol_sim::{Layout, Pair, Setup, Side, WriteId};
+
+use crate::{exclusive, filled_pair, has_problem, millis, until_notice};
+
+/// With each seller, and each link timeout.
+fn sellers(setup: fn(u64) -> Setup) -> impl Iterator<Item = (Pair, Side)> {
+    (0..12).map(move |seed| {
+        let (mut setup, side) = (setup(seed), Side::BOTH[usize::from(seed % 2 == 1)]);
+        setup.config.patience = Config::impatient().patience;
+        setup.config.link_timeout = millis(if seed % 4 < 2 { 700 } else { 5000 });
+        let mut pair = Pair::level_with(setup);
+        pair.write(side, 0);
+        pair.run_for(millis(6000 + seed * 57));
+        (pair, side)
+    })
+}
+
+fn shared(seed: u64) -> Setup {
+    Setup::new(seed, Layout::dense(32))
+}
+
+#[track_caller]
+fn gives_way(pair: &mut Pair, older: RequestId, newer: WriteId) {
+    assert_eq!(pair.wait_for(older), Err(RequestError::Overtaken));
+    pair.heal_and_settle();
+    assert_eq!(Side::BOTH.map(|side| pair.read(side, 1)), [newer; 2]);
+}
+
+#[test]
+fn a_write_gives_way_however_soon_the_only_writer_has_left_its_paused_node() {
+    for (mut pair, side) in sellers(shared) {
+        pair.pause(side.peer(), true);
+        let older = pair.begin_write(side.peer(), 1);
+        let newer = pair.write(side, 1);
+        pair.pause(side.peer(), false);
+        gives_way(&mut pair, older, newer);
+    }
+}
+
+#[test]
+fn a_write_that_a_hung_memo_held_up_gives_way() {
+    for ((mut pair, side), delay) in sellers(shared).zip(0..) {
+        pair.hang_memo(side.peer(), true);
+        (2..6).for_each(|block| _ = pair.write(side, block));
+        pair.run_for(millis(delay * 10));
+        let older = pair.begin_write(side.peer(), 1);
+        pair.run_for(millis(20));
+        let newer = pair.write(side, 1);
+        pair.hang_memo(side.peer(), false);
+        _ = pair.wait_for(older);
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side, 1), newer);
+    }
+}
+
+#[test]
+fn a_write_gives_way_if_its_node_was_paused_between_the_verdict_and_the_feed() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        pair.split_writing(side, &[2], &[]);
+        pair.heal_link();
+        until_notice(&mut pair, side.peer(), |it| matches!(it, Notice::Judged { .. }));
+        pair.pause(side.peer(), true);
+        let older = pair.begin_write(side.peer(), 1);
+        let newer = pair.write(side, 1);
+        pair.run_for(millis(400));
+        pair.pause(side.peer(), false);
+        gives_way(&mut pair, older, newer);
+    }
+}
+
+#[test]
+fn a_write_gives_way_after_a_pause_that_the_link_has_outlasted() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 0));
+        pair.run_for(millis(300));
+        let (elsewhere, older) = (pair.begin_write(side, 2), pair.begin_write(side, 1));
+        let unread = pair.leave_unread(side, older);
+        pair.pause(side, true);
+        let newer = pair.begin_write(side.peer(), 1);
+        pair.run_for(millis(500));
+        pair.pause(side, false);
+        let newer = pair.wait_for(newer).unwrap()[0];
+        pair.read_at_last(side, unread);
+        pair.wait_for(elsewhere).unwrap();
+        gives_way(&mut pair, older, newer);
+    }
+}
+
+#[test]
+fn so_does_one_that_is_forwarded_as_its_node_wakes() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 0));
+        pair.run_for(millis(300));
+        pair.pause(side, true);
+        let (older, newer) = (pair.begin_write(side, 1), pair.begin_write(side.peer(), 1));
+        pair.block_towards(side, true);
+        pair.run_for(millis(450));
+        pair.pause(side, false);
+        pair.run_for(millis(5));
+        pair.heal_link();
+        let newer = pair.wait_for(newer).unwrap()[0];
+        _ = pair.wait_for(older);
+        assert_eq!(pair.read(side, 1), newer);
+        assert_eq!(pair.status(side).counters.separations_total, 0);
+    }
+}
+
+#[test]
+fn a_standby_that_was_left_in_a_short_pause_says_that_it_was_down() {
+    for (mut pair, side) in sellers(exclusive) {
+        pair.pause(side.peer(), true);
+        pair.write(side, 1);
+        pair.kill(side);
+        pair.pause(side.peer(), false);
+        pair.run_for(millis(8000));
+        assert!(has_problem(&pair, side.peer(), Problem::WasDown));
+    }
+}
+
+#[test]
+fn a_standby_that_has_had_a_lease_since_its_pause_was_not_down() {
+    for (mut pair, side) in sellers(exclusive) {
+        pair.pause(side.peer(), true);
+        pair.run_for(millis(200));
+        pair.pause(side.peer(), false);
+        pair.run_for(millis(10));
+        pair.kill(side);
+        pair.run_for(millis(8000));
+        assert!(!has_problem(&pair, side.peer(), Problem::WasDown));
+    }
+}
