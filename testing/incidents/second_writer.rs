@@ -170,3 +170,16 @@ fn a_daemon_in_a_container_refuses_an_import_beside_the_holder_and_takes_command
     let image = pair.scratch().join("night.img");
     tool("nbdcopy", &["--connections=4", "--threads=4", text(&image), &uri]);
 }
+
+#[test]
+fn of_two_programs_that_were_open_before_only_one_writes_after_a_restart() {
+    let pair = depot().size_bytes(64 * MIB).start();
+    let (mut first, second) = (Qemu::holding(&pair.a), Qemu::holding(&pair.a));
+    pair.a.run("set", &["access=exclusive"]).ok();
+    pair.a.wait_for("connected");
+    pair.a.stop();
+    pair.a.start();
+    pair.a.wait_for("connected");
+    assert!(first.write(100, 2));
+    second.assert_fenced(&pair.a, 1);
+}

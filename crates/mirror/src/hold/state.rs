@@ -10,7 +10,7 @@
 //! remembered, in the memo. It is *fenced* once its cache is stale, which `cache` decides, and never
 //! opens again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -74,10 +74,12 @@ pub(crate) struct Saved {
     opened_on_peer: Tip,
     /// By key, for the latest holders whose keys others may have too.
     manners: Vec<(String, Manner)>,
+    /// Several programs had the volume open as it turned exclusive, and none has written since.
+    has_rivals: bool,
 }
 
 impl crate::versions::Grown for Saved {
-    const ADDED: usize = 2;
+    const ADDED: usize = 3;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -151,7 +153,10 @@ impl Hold {
         if std::mem::replace(&mut saved.boot, config.boot.clone()) != config.boot {
             saved.clients.retain(|known| !known.client.is_local);
         }
+        let holders = saved.clients.iter().filter(|it| it.role == Role::Holder).count();
         let mut hold = Hold {
+            // An earlier release did not save whether they are rivals.
+            may_have_rivals: saved.has_rivals || holders > 1,
             saved,
             setting: config.own_access(),
             connections: BTreeMap::new(),
@@ -161,7 +166,6 @@ impl Hold {
             revision: 0,
             is_noting_fences: false,
             has_just_turned: false,
-            may_have_rivals: false,
             ousted: Vec::new(),
             wrote_last: false,
             writers: [false; 2],
@@ -326,6 +330,8 @@ impl Hold {
             return self.saved.clients.iter_mut().for_each(|known| known.role = Role::Gone);
         }
         let writers = self.connections.iter().filter(|(_, it)| it.may_write());
+        let runs = BTreeSet::from_iter(writers.clone().map(|(_, it)| it.client.run()));
+        self.saved.has_rivals |= self.may_have_rivals && runs.len() > 1;
         for id in Vec::from_iter(writers.map(|(&id, _)| id)) {
             self.enrol(id);
         }
@@ -888,7 +894,22 @@ impl Hold {
             self.note_manner(&keeper);
             self.save_quietly(versions);
         }
-        let writers = || self.connections.values().filter(|it| it.may_write()).map(|it| &it.client);
+        let has_rivals = std::mem::take(&mut self.saved.has_rivals);
+        if has_rivals {
+            self.save_quietly(versions);
+        }
+        // After a restart, nothing shows whose a holder is until it is back.
+        let absent = || {
+            let holders = self.with_role(Role::Holder).map(|it| &it.client);
+            holders.filter(|it| has_rivals && !self.is_connected(&it.key))
+        };
+        let writers = || {
+            self.connections
+                .values()
+                .filter(|it| it.may_write())
+                .map(|it| &it.client)
+                .chain(absent())
+        };
         let is_rival =
             |one: &&Client| writers().all(|it| it.key != one.key || it.run() != keeper.run());
         let rivals = BTreeMap::from_iter(
@@ -1029,6 +1050,7 @@ mod golden {
             },
             opened_on_peer: Tip::default(),
             manners: Vec::new(),
+            has_rivals: false,
         };
         crate::golden::assert_unchanged("hold-4.hex", [crate::versions::as_oldest(&saved)]);
     }
