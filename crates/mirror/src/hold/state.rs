@@ -724,8 +724,8 @@ impl Hold {
             || !versions.history().contains(peer.tip, &versions.watermark())
     }
 
-    /// The peer has made this write of theirs alone, in a generation that this node may not know.
-    pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
+    /// This write is theirs, though its number was given by the peer alone, or only in a meeting.
+    pub(crate) fn own_up_to(&mut self, write: &Tip) {
         if self.has_cache() {
             write.write_numbers().for_each(|write| self.saved.cache.version.add(write));
         }

@@ -70,6 +70,7 @@ fn hello() -> Hello {
             released: vec![CopyId(34)],
             released_versions: vec![(CopyId(62), tip(63))],
         },
+        unanswered: None,
         reuse: ReusePart {
             trails: vec![trail()],
             unsent_since: Some(generation(50).id),

@@ -12,6 +12,7 @@ use super::machine::MachinePart;
 use super::memo::MemoPart;
 use super::retries::RetriesPart;
 use super::reuse::ReusePart;
+use super::unanswered::UnansweredPart;
 use super::volume::VolumePart;
 use crate::hold::Hold;
 use crate::versions::Versions;
@@ -38,6 +39,8 @@ pub(crate) struct Hello {
     pub(super) copies: CopiesPart,
     #[n(8)]
     pub(super) reuse: ReusePart,
+    #[n(9)]
+    pub(super) unanswered: Option<UnansweredPart>,
 }
 
 impl Hello {
@@ -58,6 +61,7 @@ impl Hello {
             memo: MemoPart::new(versions),
             retries: RetriesPart::new(versions),
             copies: CopiesPart::new(versions),
+            unanswered: UnansweredPart::new(versions),
         }
     }
 

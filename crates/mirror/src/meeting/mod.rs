@@ -22,6 +22,7 @@ mod reuse;
 mod settling;
 mod standing;
 mod steps;
+mod unanswered;
 mod volume;
 
 pub(crate) use self::generations::Spans;

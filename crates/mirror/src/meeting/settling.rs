@@ -8,6 +8,7 @@ use super::copies::{Listed, tips};
 use super::hello::Hello;
 use super::memo::MemoPart;
 use super::reuse::is_disputed;
+use super::unanswered::UnansweredPart;
 use crate::api::LinkLoss;
 use crate::hold::Hold;
 use crate::versions::{Evidence, Extent, PeerView, Versions};
@@ -143,6 +144,7 @@ impl<'a> Hellos<'a> {
             // The replica may have to be compared before it is left, and only a new meeting waits for that.
             let is_unprepared = !knew_of_import && versions.would_import_over_replica(peer.tip);
             must_meet_again = is_unprepared || self.settle_replica(versions);
+            must_meet_again |= UnansweredPart::hear(theirs.unanswered.as_ref(), versions, hold)?;
         }
         // The next hello waits until that loss is durable.
         must_meet_again |=

@@ -4,7 +4,7 @@
 //! Write-zeroes marks its whole range, since its client relies on those zeros, and a merge must not
 //! put the other side's data there unnoticed.
 
-use twinvol_store::Set;
+use twinvol_store::{BlockSet, Set};
 
 use super::write::Write;
 use crate::change::{Body, Change, MAX_PIECES};
@@ -22,7 +22,7 @@ impl Write {
         is_alone || (self.origin.client().is_some() && !versions.changed().is_empty())
     }
 
-    pub(super) fn spare_holes(&self, change: &mut Change, versions: &Versions, is_alone: bool) {
+    pub(super) fn spare_holes(&self, change: &mut Change, versions: &mut Versions, is_alone: bool) {
         if !self.spares_holes(versions, is_alone) {
             return;
         }
@@ -33,10 +33,14 @@ impl Write {
         marked.union_with(&versions.set(Set::Unknown(volume)).within(blocks.clone()));
         // The peer may lack the write that made such a hole.
         versions.doubt().iter().for_each(|write| marked.insert_range(write.blocks.clone()));
+        marked.union_with(&versions.peers_unanswered(blocks.clone()));
         // A guest's memo names each of its writes, and only one with a mark has a number.
         if !is_own {
             marked.insert(blocks.start);
         }
         change.mark_zeros_only_in(&marked, most_pieces);
+        if is_alone && is_own {
+            versions.note_spared(BlockSet::from(blocks).without(&marked));
+        }
     }
 }

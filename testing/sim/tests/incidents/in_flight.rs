@@ -385,3 +385,46 @@ fn a_plain_cut_closes_no_connection_that_has_read_a_write_which_the_peer_made_ag
         assert_eq!((pair.read(A, 1), pair.connection(A)), (sale, connection));
     }
 }
+
+/// `side` restarts in a cut, and only its peer has the last write to block 1, which was a hole.
+fn with_a_write_only_on_the_peer(side: Side) -> Pair {
+    let mut pair = Pair::level(1);
+    pair.write(side, 0);
+    pair.run_for(millis(500));
+    pair.hang_both_disks(side);
+    pair.begin_write(side, 1);
+    pair.run_for(millis(20));
+    pair.cut_link();
+    pair.lose_power_and_all_in_flight(side);
+    pair.hang_disk(side, false);
+    pair.start(side);
+    pair
+}
+
+fn discard_blocks_1_to_9(pair: &mut Pair, side: Side) {
+    let cells = pair.layout().block(1).start..pair.layout().block(9).end;
+    let discard = pair.start_discard(side, cells);
+    pair.wait_for(discard).unwrap();
+}
+
+#[test]
+fn a_discard_of_a_hole_outlasts_an_unanswered_write_that_only_the_peer_has() {
+    for (side, restarts) in [(A, false), (A, true), (B, false), (B, true)] {
+        let mut pair = with_a_write_only_on_the_peer(side);
+        discard_blocks_1_to_9(&mut pair, side);
+        restarts.then(|| pair.power_cycle(side));
+        pair.heal_until(State::Connected);
+        assert_eq!(Side::BOTH.map(|side| pair.read(side, 1)), [0; 2]);
+    }
+}
+
+#[test]
+fn a_discard_of_a_hole_gives_way_to_a_sale_on_top_of_that_write() {
+    for side in Side::BOTH {
+        let mut pair = with_a_write_only_on_the_peer(side);
+        let sales = [1, 2].map(|block| pair.write(side.peer(), block));
+        discard_blocks_1_to_9(&mut pair, side);
+        pair.heal_until(State::Connected);
+        assert_eq!([1, 2].map(|block| pair.read(side, block)), sales);
+    }
+}

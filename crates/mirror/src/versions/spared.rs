@@ -1,0 +1,77 @@
+//! A discard spares holes, but the peer may have an older write there, which was never answered.
+//!
+//! So this disk remembers where it has spared any. The peer's next hello names its unanswered writes,
+//! and where the two meet, the discard counts as written after all.
+
+use std::ops::Range;
+
+use twinvol_history::WriteNumber;
+use twinvol_store::BlockSet;
+
+use super::notes::{self, SPARED};
+use super::progress::Doubt;
+use super::state::Versions;
+use crate::api::MAX_REQUEST_BLOCKS;
+use crate::durability::Logged;
+
+/// Beyond these, one range stands for all. An unanswered write in a gap then gives way too, as any may.
+const MOST_RANGES: usize = 64;
+
+impl Versions {
+    /// The writes in doubt that may yet put data into the peer's volume. A longer one is a trim.
+    pub(crate) fn unanswered(&self) -> impl Iterator<Item = &Doubt> {
+        self.doubt().iter().filter(|it| it.common && it.blocks.len() <= MAX_REQUEST_BLOCKS + 1)
+    }
+
+    fn spared(&self) -> BlockSet {
+        let ranges: Vec<Range<u32>> =
+            notes::load_or_default(self.contents(), SPARED).unwrap_or_default();
+        let mut spared = BlockSet::new();
+        ranges.into_iter().for_each(|range| spared.insert_range(range));
+        spared
+    }
+
+    /// A discard is being made alone, and leaves these blocks unmarked.
+    pub(crate) fn note_spared(&mut self, blocks: BlockSet) {
+        let mut spared = self.spared();
+        let new = blocks.without(&spared);
+        if new.is_empty() {
+            return;
+        }
+        spared.union_with(&new);
+        if spared.ranges().nth(MOST_RANGES).is_some()
+            && let Some((first, last)) = spared.first().zip(spared.last())
+        {
+            spared = (first..last + 1).into();
+        }
+        notes::save(&mut self.store, SPARED, &Vec::from_iter(spared.ranges()));
+    }
+
+    /// A meeting shows that the peer has unanswered writes in these blocks, which this volume lacks.
+    /// Returns the number of the discards that count because of that.
+    pub(crate) fn outrank_unanswered(&mut self, blocks: BlockSet) -> Option<WriteNumber> {
+        let spared = self.spared();
+        let outranked = spared.intersection(&blocks);
+        self.peers_unanswered = blocks;
+        if !spared.is_empty() {
+            notes::remove(&mut self.store, SPARED);
+        }
+        if self.is_suspect() || self.ledger.empty {
+            return None;
+        }
+        outranked.ranges().fold(None, |_, blocks| {
+            let write_number = self.mark_alone(blocks, false);
+            self.logged(Logged::Lone(write_number));
+            Some(write_number)
+        })
+    }
+
+    /// As this link's meeting has shown them.
+    pub(crate) fn peers_unanswered(&self, blocks: Range<u32>) -> BlockSet {
+        self.peers_unanswered.within(blocks)
+    }
+
+    pub(crate) fn forget_peers_unanswered(&mut self) {
+        self.peers_unanswered = BlockSet::new();
+    }
+}
