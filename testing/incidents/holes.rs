@@ -120,3 +120,56 @@ fn in_a_merge_zeros_overlap_with_the_other_sides_sales_and_discarded_holes_do_no
         }
     }
 }
+
+#[test]
+fn a_long_zeroing_over_tcp_outlasts_any_number_of_sales_elsewhere() {
+    let pair = depot().size_bytes(1024 * MIB).nbd_over_tcp().start();
+    // Its first byte of a reply would show that the client has been asked if it is there.
+    let script = format!(
+        "
+import select
+till, sale = nbd.NBD(), nbd.Buffer.from_bytearray(bytearray(b'x' * 4096))
+till.connect_uri('{}')
+zeroing = h.aio_zero(256 << 20, 0, flags=nbd.CMD_FLAG_NO_HOLE)
+while not select.select([h.aio_get_fd()], [], [], 0)[0]:
+    for block in range(512 - till.aio_in_flight()):
+        till.aio_pwrite(sale, (512 << 20) + block * 4096, completion=lambda error: 1)
+    till.poll(10)
+h.poll(0)
+assert h.aio_command_completed(zeroing)",
+        pair.a.uri()
+    );
+    nbdsh(&pair.a.uri(), &[], &script);
+}
+
+#[test]
+fn a_resolve_does_not_split_a_long_zeroing() {
+    let pair = depot().size_bytes(256 * MIB).cuttable().start();
+    let marks = || (1..128).map(|n| n * MIB / BLOCK);
+    let record = Record::written(&pair.a, marks());
+    pair.separate();
+    [&pair.a, &pair.b].into_iter().for_each(|node| _ = Record::written(node, [0]));
+    pair.rejoin("diverged");
+    let uri = pair.b.uri();
+    std::thread::scope(|scope| {
+        scope.spawn(|| nbdsh(&uri, &[], "h.zero(127 << 20, 1 << 20, nbd.CMD_FLAG_NO_HOLE)"));
+        wait_until("it has begun", || pair.b.count("changed_blocks") > 1);
+        pair.a.run("resolve", &["--winner", "a", "--yes", "--keep-clients"]).ok();
+    });
+    pair.assert_level(&record);
+}
+
+#[test]
+fn zeros_without_a_hole_get_the_room_of_a_trim_and_of_a_snapshot() {
+    wait_for_turn();
+    for has_snapshot in [false, true] {
+        let disk = Mount::small(256 * MIB);
+        let pair = with_data_in(depot(), Side::A, &disk.join("data"));
+        nbdsh(&pair.a.uri(), &[], "for n in range(140): h.pwrite(b'x' * (1 << 20), n << 20)");
+        if has_snapshot {
+            pair.a.run("snapshot", &["night"]).ok();
+        }
+        let again = "h.trim(140 << 20, 0); h.zero(140 << 20, 140 << 20, nbd.CMD_FLAG_NO_HOLE)";
+        nbdsh(&pair.a.uri(), &[], again);
+    }
+}

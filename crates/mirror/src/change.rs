@@ -12,6 +12,9 @@ use crate::api::MAX_REQUEST_BYTES;
 pub(crate) const MAX_PIECES: usize = 2 * (MAX_REQUEST_BYTES / BLOCK_BYTES) + 5;
 #[expect(clippy::cast_possible_truncation, reason = "a block is small")]
 const ZERO_BLOCK: u32 = BLOCK_BYTES as u32;
+const ALLOCATED_PIECE_BLOCKS: u32 = 256;
+/// Zeros that take their space are written so much at a time, and a sale waits behind no more.
+pub const ALLOCATED_PIECE_BYTES: usize = ALLOCATED_PIECE_BLOCKS as usize * BLOCK_BYTES;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// The blocks that a range of bytes touches. The range is inside the volume.
@@ -100,22 +103,24 @@ impl Span {
         self.body.length() == 0
     }
 
-    pub(crate) fn fits(&self, volume_blocks: u32) -> bool {
+    /// `is_whole`: it will not be cut into pieces here.
+    pub(crate) fn fits(&self, volume_blocks: u32, is_whole: bool) -> bool {
         let end = self.offset.checked_add(self.body.length() as u64);
-        self.body.stored_bytes() <= MAX_REQUEST_BYTES
-            && end.is_some_and(|end| end <= offset_of(volume_blocks))
+        let at_once = if is_whole { self.body.stored_bytes() } else { self.body.data_bytes() };
+        at_once <= MAX_REQUEST_BYTES && end.is_some_and(|end| end <= offset_of(volume_blocks))
     }
 
     pub(crate) fn blocks(&self) -> Range<u32> {
         blocks_of(self.offset, self.body.length() as u64)
     }
 
-    /// Keeps at most so many blocks of a trim, and returns the rest.
+    /// Keeps at most so many blocks of a trim, or a piece of allocated zeros, and returns the rest.
     pub(crate) fn split_trim(&mut self, blocks: u32) -> Option<Span> {
-        let (kind, length): (fn(u32) -> Body, _) = match self.body {
-            Body::Zeros(length) => (Body::Zeros, length),
-            Body::Holes(length) => (Body::Holes, length),
-            Body::Data(_) | Body::Allocated(_) => return None,
+        let (kind, length, blocks): (fn(u32) -> Body, _, _) = match self.body {
+            Body::Zeros(length) => (Body::Zeros, length, blocks),
+            Body::Holes(length) => (Body::Holes, length, blocks),
+            Body::Allocated(length) => (Body::Allocated, length, ALLOCATED_PIECE_BLOCKS),
+            Body::Data(_) => return None,
         };
         let offset = offset_of(self.blocks().start) + offset_of(blocks);
         let kept = u32::try_from(offset - self.offset).ok().filter(|&kept| kept < length)?;

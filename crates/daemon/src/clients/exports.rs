@@ -2,10 +2,10 @@
 
 use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, NOW_SUFFIX, READ_ONLY_SUFFIX};
 use twinvol_host::units::date;
-use twinvol_mirror::{CopyId, Export, Extent, Node, Reply, Request, RequestError, SnapshotInfo};
+use twinvol_mirror::{
+    ALLOCATED_PIECE_BYTES, CopyId, Export, Extent, Node, Reply, Request, RequestError, SnapshotInfo,
+};
 use twinvol_nbd::{self as nbd, Command, Connection, Errno, ReplyTo};
-
-use super::allocation::PIECE_BYTES;
 
 pub(super) struct Exports<'a>(pub(super) &'a Node);
 
@@ -124,7 +124,7 @@ pub(super) fn cost(command: &Command) -> usize {
     match command {
         Command::Read { length, .. } => *length as usize,
         Command::Write { data, .. } => data.len(),
-        Command::Allocate { length, .. } => PIECE_BYTES.min(*length) as usize,
+        Command::Allocate { length, .. } => ALLOCATED_PIECE_BYTES.min(*length as usize),
         Command::BlockStatus { .. } => 64 << 10,
         Command::Flush | Command::Trim { .. } | Command::WriteZeroes { .. } => 0,
     }
@@ -134,7 +134,7 @@ pub(super) fn cost(command: &Command) -> usize {
 pub(crate) fn request(export: Export, contexts: &Contexts, command: Command) -> Option<Request> {
     Some(match command {
         Command::Flush => return None,
-        Command::Allocate { .. } => unreachable!("it is many requests"),
+        Command::Allocate { offset, length } => Request::Allocate { offset, length },
         Command::Read { offset, length } => Request::Read { export, offset, length },
         Command::BlockStatus { offset, length } if !contexts.since.is_empty() => {
             let since = contexts.since.iter().flatten().copied().collect();

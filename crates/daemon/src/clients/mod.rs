@@ -3,7 +3,6 @@
 //! Each client gets one read in a turn, and a [`quota`] bounds what it can hold. Reading and
 //! submitting are two steps, so that the event loop can find out in between who has gone.
 
-mod allocation;
 mod arrivals;
 mod client;
 mod departures;
@@ -31,9 +30,8 @@ use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
 use twinvol_mirror::{
     ClientId, Denial, Event, Export, Manner, Node, Reply, RequestError, RequestId,
 };
-use twinvol_nbd::{Command, ReplyTo, Request};
+use twinvol_nbd::{ReplyTo, Request};
 
-use self::allocation::Allocation;
 use self::client::{Client, Parsed};
 use self::departures::Departures;
 use self::moves::Moves;
@@ -67,8 +65,6 @@ pub(crate) struct Clients {
     active: Vec<usize>,
     /// The key is the request's id.
     submitted: Slab<Submitted>,
-    /// Those of them whose next piece is due.
-    allocating: Vec<usize>,
     /// Each with its client's key.
     parsed: Vec<(usize, Parsed)>,
     /// Who has gone since the node was last told, and the keys of those that ask for the volume.
@@ -94,7 +90,6 @@ struct Submitted {
     load: Load,
     operation: Operation,
     since: Duration,
-    allocation: Option<Box<Allocation>>,
 }
 
 impl Clients {
@@ -111,7 +106,6 @@ impl Clients {
             clients: Slab::new(),
             active: Vec::new(),
             submitted: Slab::new(),
-            allocating: Vec::new(),
             parsed: Vec::new(),
             news: Vec::new(),
             openings: Vec::new(),
@@ -161,7 +155,7 @@ impl Clients {
     pub(crate) fn deadline(&self, now: Duration, node: &Node) -> Duration {
         let can_go_on =
             |client: &Client| client.has_work() || (client.is_waiting() && self.quota.freed);
-        let has_work = !self.news.is_empty() || !self.allocating.is_empty();
+        let has_work = !self.news.is_empty();
         if has_work || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
             return Duration::ZERO;
         }
@@ -314,20 +308,6 @@ impl Clients {
         let mut parsed = std::mem::take(&mut self.parsed);
         parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
         self.parsed = parsed;
-        self.submit_pieces(now, node);
-    }
-
-    fn submit_pieces(&mut self, now: Duration, node: &mut Node) {
-        for id in std::mem::take(&mut self.allocating) {
-            let Submitted { key, serial, allocation, .. } = &mut self.submitted[id];
-            let is_awaited = self.clients.get(*key).is_some_and(|client| client.serial == *serial);
-            match allocation.as_mut().filter(|_| is_awaited) {
-                Some(allocation) => {
-                    node.handle(now, allocation.next_piece(id as RequestId, *serial))
-                }
-                None => self.reply(now, node, id as RequestId, Err(RequestError::Abandoned)),
-            }
-        }
     }
 
     fn submit_one(&mut self, now: Duration, node: &mut Node, key: usize, parsed: Parsed) {
@@ -338,31 +318,13 @@ impl Clients {
         };
         let export = client.export.expect("requests follow the handshake");
         let serial = client.serial;
-        let submitted = |reply_to, operation| Submitted {
-            key,
-            serial,
-            reply_to,
-            load,
-            operation,
-            since: now,
-            allocation: None,
-        };
+        let submitted =
+            |reply_to, operation| Submitted { key, serial, reply_to, load, operation, since: now };
         if client.edition != exports::edition(node, export) || !client.contexts.can_answer(&command)
         {
             exports::reply(&mut client.nbd, reply_to, Err(RequestError::Replaced));
             client.submitted -= load;
             self.quota.exchange(load, Load::NONE);
-        } else if let Command::Allocate { offset, length } = command {
-            let others = self.submitted.iter().filter_map(|(_, it)| it.allocation.as_deref());
-            let begun = Allocation::begin(node, (offset, length), client.date(sent_after), others);
-            let id = self.submitted.insert(submitted(reply_to, Operation::Zero));
-            match begun {
-                Ok(allocation) => {
-                    self.submitted[id].allocation = Some(allocation.into());
-                    self.allocating.push(id);
-                }
-                Err(error) => self.reply(now, node, id as RequestId, Err(error)),
-            }
         } else if let Some(request) = exports::request(export, &client.contexts, command) {
             let sent_after = client.date(sent_after);
             let id =
@@ -383,10 +345,6 @@ impl Clients {
         result: Result<Reply, RequestError>,
     ) {
         let id = usize::try_from(id).expect("the id was a key");
-        if result.is_ok() && self.submitted[id].allocation.as_ref().is_some_and(|it| !it.is_done())
-        {
-            return self.allocating.push(id);
-        }
         let Submitted { key, serial, reply_to, load, operation, since, .. } =
             self.submitted.remove(id);
         match result {

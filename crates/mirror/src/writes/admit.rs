@@ -3,6 +3,7 @@
 
 use twinvol_history::Tip;
 
+use super::pieces::Pieces;
 use super::state::Writes;
 use super::tries::Tries;
 use super::write::Write;
@@ -16,6 +17,19 @@ use crate::wire::{Forwarded, Label};
 impl Writes {
     pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
         let pieces = self.company.pieces_for(out.now, &span);
+        self.admit(versions, out, Write { pieces, ..Write::new(origin, span, out.now) });
+    }
+
+    /// For zeros that take up to so much room.
+    pub(crate) fn push_allocation(
+        &mut self,
+        versions: &Versions,
+        out: &mut Out,
+        origin: Origin,
+        span: Span,
+        promised_bytes: u64,
+    ) {
+        let pieces = Pieces::promising(promised_bytes);
         self.admit(versions, out, Write { pieces, ..Write::new(origin, span, out.now) });
     }
 
@@ -35,7 +49,7 @@ impl Writes {
     }
 
     fn admit(&mut self, versions: &Versions, out: &mut Out, write: Write) {
-        if !write.span.fits(versions.volume_blocks()) {
+        if !write.span.fits(versions.volume_blocks(), write.origin.client().is_none()) {
             write.origin.reply_to_write(out, Err(RequestError::OutOfRange));
         } else if write.span.is_empty() {
             write.origin.reply_to_write(out, Ok(Tip::default()));

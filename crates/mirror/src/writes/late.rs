@@ -20,7 +20,7 @@ use crate::durability::FeedPlace;
 use crate::versions::Versions;
 use crate::wire::Forwarded;
 
-/// Late writes come at the very start of a session. After this long, the leader takes none at all.
+/// Late writes come at the very start of a session. After this long, a leader that wrote alone takes none.
 const CONTESTED_FOR: Duration = Duration::from_secs(60);
 /// A forwarded write that has missed more than these is asked about, whatever its blocks. After a blip it
 /// has missed the leader's whole backlog, and a question about each write would cost as long again.
@@ -73,7 +73,7 @@ impl Late {
     }
 
     pub(super) fn expire(&mut self, now: Duration) {
-        self.contested.take_if(|(_, until)| now >= *until);
+        self.contested.take_if(|(blocks, until)| now >= *until && !blocks.is_empty());
         self.brought.retain(|(before, _)| now < *before + CONTESTED_FOR);
         self.since_pause.take_if(|(woke_at, _)| now >= *woke_at + CONTESTED_FOR);
     }
@@ -179,6 +179,15 @@ impl Late {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_that_wrote_nothing_alone_takes_a_late_write_however_long_that_lasts() {
+        let mut late = Late::default();
+        late.begin(Duration::ZERO, Duration::ZERO, Some(&BlockSet::new()));
+        late.expire(2 * CONTESTED_FOR);
+        let write = Forwarded { is_late: true, seen: None, is_trial: false };
+        assert!(matches!(late.judge_forwarded(write, 0..1), Judgement::Apply));
+    }
 
     #[test]
     fn behind_a_backlog_only_an_overlap_is_asked_about_until_some_of_it_is_forgotten() {

@@ -100,7 +100,7 @@ impl Writes {
                 true => Needs::to_keep(&next.span, versions),
                 false => Needs::Edges,
             };
-            let slots = needs.slots(&next.span);
+            let slots = needs.slots(next.first_allocated_piece().as_ref().unwrap_or(&next.span));
             let room = if forwards { Room::Yes } else { versions.room(slots) };
             match (room, &route) {
                 (Room::Later, _) => break,

@@ -1,4 +1,4 @@
-//! A long trim is done in pieces, and answered after the last. So is a long write of data while there
+//! A long trim or zeroing is done in pieces, and answered after the last. So is a long write of data while there
 //! are short ones, which would otherwise wait behind all of it.
 //!
 //! If that one is mirrored, the reply says that all of the request is on both disks. So the pieces that
@@ -53,9 +53,19 @@ pub(super) struct Pieces {
     /// What comes after the piece that is under way.
     rest: Option<Span>,
     done: Vec<Done>,
+    /// Of allocated zeros: the most room that all of them take.
+    promised_bytes: u64,
 }
 
 impl Pieces {
+    pub(super) fn promising(promised_bytes: u64) -> Pieces {
+        Pieces { promised_bytes, ..Pieces::default() }
+    }
+
+    pub(super) fn promised_bytes_left(&self, span: &Span) -> u64 {
+        self.promised_bytes.min(self.blocks_left(span).len() as u64 * BLOCK_BYTES as u64)
+    }
+
     /// Leaves at most so many blocks of a trim in `span`.
     pub(super) fn split(&mut self, span: &mut Span, blocks: u32) {
         if self.rest.is_none() {

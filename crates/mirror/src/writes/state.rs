@@ -102,10 +102,18 @@ impl Writes {
             && self.applied.iter().all(|applied| applied.write.is_none())
     }
 
+    fn unfinished(&self) -> impl Iterator<Item = &Write> {
+        self.unapplied().chain(self.applied.iter().flat_map(|it| &it.write))
+    }
+
+    /// The room that allocated zeros have yet to take.
+    pub(crate) fn promised_bytes(&self) -> u64 {
+        self.unfinished().map(|write| write.pieces.promised_bytes_left(&write.span)).sum()
+    }
+
     /// Some long trim has been done in part.
     pub(crate) fn has_begun_trims(&self) -> bool {
-        let applied = self.applied.iter().flat_map(|it| &it.write);
-        self.unapplied().chain(applied).any(|write| write.pieces.has_begun())
+        self.unfinished().any(|write| write.pieces.has_begun())
     }
 
     /// Some write that is on one disk only has yet to be acknowledged.

@@ -8,7 +8,7 @@ use super::edges::ReadEdges;
 use super::pieces::Pieces;
 use super::tries::Tries;
 use super::unseen::Vetting;
-use crate::change::Span;
+use crate::change::{Body, Span};
 use crate::origin::{Caller, Origin};
 use crate::versions::Versions;
 use crate::wire::{Forwarded, Label};
@@ -68,6 +68,14 @@ impl Write {
             && !self.pieces.has_begun()
             && (self.pieces.cuts_data
                 || self.span.clone().split_trim(longest_trim(versions)).is_some())
+    }
+
+    /// Only that needs room now.
+    pub(super) fn first_allocated_piece(&self) -> Option<Span> {
+        let is_cut =
+            matches!((self.origin, &self.span.body), (Origin::Client(_), Body::Allocated(_)));
+        let mut piece = is_cut.then(|| self.span.clone())?;
+        piece.split_trim(u32::MAX).map(|_| piece)
     }
 
     /// No later write to its blocks passes it while it is parked. A forwarded one's client may go
