@@ -707,3 +707,15 @@ twinvol_rig::twins! {
     writes_that_wait_half_done_on_a_paused_node_do_not_land_late,
     a_silent_tcp_client_of_the_follower_does_not_part_the_pair,
 }
+
+/// Keepalive does not run while a reply is on its way.
+#[test]
+fn the_connection_of_a_host_that_dies_with_a_reply_on_its_way_ends_in_a_minute() {
+    let pair = depot().cuttable().nbd_over_tcp().start();
+    let mut client = pair.a.client();
+    client.halves().0.send(0, Request::Read { offset: 0, length: 32 << 20 }).unwrap();
+    wait_until_taken(&mut client);
+    lose_power(&pair.a, client);
+    std::thread::sleep(Duration::from_secs(60));
+    twinvol_rig::wait_until("it is closed", || pair.a.count("clients") == 0);
+}

@@ -40,6 +40,8 @@ const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
 const ACKNOWLEDGES_FOR_OTHERS_WITHIN: Duration = Duration::from_millis(1500);
 /// It gets this long from the question in any case, since the daemon may have stood still before that.
 const LEAST_TO_ANSWER: Duration = Duration::from_secs(1);
+/// A host that answers no packet for this long has died. Keepalive finds that only of an idle connection.
+const DEAD_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -102,6 +104,8 @@ pub(super) struct Client {
     asked_since: Option<Duration>,
     /// When it was asked before its write's turn had come, until it answers.
     asked_ahead: Option<Duration>,
+    /// Since when its host has owed an answer to a packet.
+    unanswered_since: Option<Duration>,
     /// The dates of the last read's bytes, and of the first byte of the next request.
     read_sent_after: Duration,
     request_sent_after: Duration,
@@ -160,6 +164,7 @@ impl Client {
             told_seen: None,
             asked_since: None,
             asked_ahead: None,
+            unanswered_since: None,
             read_sent_after: Duration::ZERO,
             request_sent_after: Duration::ZERO,
             input_ended: false,
@@ -524,6 +529,15 @@ impl Client {
         if moved == 0 && self.reserved_bytes == 0 {
             self.input = BytesMut::from(&self.input[..]);
         }
+    }
+
+    /// Called with each tidy. The host of a client that is only paused still answers.
+    pub(super) fn host_has_died(&mut self, now: Duration) -> bool {
+        let info = self.is_tcp.then(|| self.stream.tcp_info().ok()).flatten();
+        self.unanswered_since = info
+            .filter(|it| it.is_unanswered)
+            .map(|it| self.unanswered_since.unwrap_or(now).max(now.saturating_sub(it.silence)));
+        self.unanswered_since.is_some_and(|since| now >= since + DEAD_AFTER)
     }
 
     /// The daemon ends this connection, so it is no clean disconnect.

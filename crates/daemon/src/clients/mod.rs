@@ -432,11 +432,16 @@ impl Clients {
     /// Called once a second or so.
     pub(crate) fn tidy(&mut self, now: Duration) {
         let interval = now - std::mem::replace(&mut self.last_tidy, now);
-        for (_, client) in &mut self.clients {
+        let mut dead = Vec::new();
+        for (key, client) in &mut self.clients {
             if interval > LATE_TIDY {
                 client.progressed = now.min(client.progressed + interval);
             }
             client.tidy(now);
+            dead.extend(client.host_has_died(now).then_some(key));
+        }
+        for key in dead {
+            self.close(now, key, Some(io::Error::other("its host does not answer")));
         }
         let contended = std::mem::take(&mut self.quota.contended);
         let overdue = |client: &Client| match client.export {

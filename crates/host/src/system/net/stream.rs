@@ -152,6 +152,10 @@ impl Stream {
         self.sent_bytes_less(libc::SIOCOUTQNSD as libc::Ioctl)
     }
 
+    pub fn tcp_info(&self) -> io::Result<super::TcpInfo> {
+        super::TcpInfo::of(&self.socket)
+    }
+
     fn sent_bytes_less(&self, queue: libc::Ioctl) -> io::Result<u64> {
         let mut waiting: libc::c_int = 0;
         // SAFETY: the descriptor is open, and both requests write one `int`.

@@ -27,6 +27,10 @@ pub struct TcpInfo {
     pub is_shut: bool,
     /// Its timer has run out, and nothing new has been acknowledged since.
     pub is_backing_off: bool,
+    /// It has repeated a packet, or probed a shut window, and nothing has come back since.
+    pub is_unanswered: bool,
+    /// Since any acknowledgement came.
+    pub silence: Duration,
     /// The room that it has, beyond what it has acknowledged.
     pub window_bytes: u64,
     pub least_round_trip: Duration,
@@ -57,6 +61,7 @@ impl TcpInfo {
         let (bytes_acked, bytes_sent, bytes_retrans) = (long(120), long(200), long(208));
         let (retransmits, dsack_dups, snd_wnd) = (info[2], short(216), short(228));
         let (bytes_received, rcv_ooopack) = (long(128), short(224));
+        let (probes, last_data_sent, last_ack_recv) = (info[3], short(44), short(56));
         Ok(TcpInfo {
             given_bytes: bytes_sent.saturating_sub(bytes_retrans) + notsent_bytes,
             sent_bytes: bytes_sent.saturating_sub(bytes_retrans),
@@ -68,6 +73,8 @@ impl TcpInfo {
             // Bytes also stay unsent if this machine has lost its route or its carrier.
             is_shut: unacked == 0 && snd_wnd < notsent_bytes.min(snd_mss),
             is_backing_off: retransmits > 0,
+            is_unanswered: probes > 0 || (retransmits > 0 && last_data_sent < last_ack_recv),
+            silence: Duration::from_millis(last_ack_recv),
             window_bytes: snd_wnd,
             least_round_trip: Duration::from_micros(min_rtt.min(rtt)),
             round_trip: Duration::from_micros(rtt),
