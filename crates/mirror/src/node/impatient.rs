@@ -151,14 +151,20 @@ impl Node {
     pub(super) fn watch_own_disk(&mut self) {
         let (now, limit) = (self.parts.out.now, self.impatience.for_peer() * OWN_DISKS_SHARE);
         let stalled_for = self.parts.versions.store().stalled_for(now);
-        if stalled_for <= limit / 4 {
+        let stalls = stalled_for > limit / 4;
+        let asks = stalls && self.memory.is_impatient && self.parts.writes.has_parked();
+        let peer_commits = match &mut self.phase {
+            Phase::Session(session) => session.ask_for_commit(now, asks),
+            _ => false,
+        };
+        if !stalls {
             return self.memory.own_hang = OwnHang::None;
         }
         let (versions, writes) = (&self.parts.versions, &self.parts.writes);
         let can_stand_in = |it: &Session| {
             it.is_level(versions)
                 && it.peers_holes() == Some(0)
-                && writes.wait_for_own_disk(versions, it.on_peer())
+                && (peer_commits || writes.wait_for_own_disk(versions, it.on_peer()))
         };
         let may_leave = self.memory.is_impatient
             && now < self.timers.last_heard + self.periods().missed_heartbeats()

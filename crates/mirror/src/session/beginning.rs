@@ -109,6 +109,7 @@ impl Session {
             readable: Readable::default(),
             leaving: Leaving::default(),
             recording: Recording::default(),
+            disk_proof: Default::default(),
             is_impatient: false,
             is_resting: false,
             our_pulse: None,

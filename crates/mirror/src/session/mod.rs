@@ -18,6 +18,7 @@ mod comparison;
 mod copies;
 mod deciding;
 mod decision;
+mod disk_proof;
 mod giving_up;
 mod growth;
 mod holding;

@@ -14,6 +14,7 @@ use crate::wire::{Message, Pulse, micros};
 
 impl Session {
     pub(super) fn send_pulse(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
+        let has_committed_for = self.disk_proof.answer(&mut parts.versions, self.peers_pulse);
         let versions = &parts.versions;
         let pulse = Pulse {
             missing_blocks: [
@@ -35,6 +36,8 @@ impl Session {
             wants_feed: self.holds_clients(versions) && parts.writes.oldest_queued().is_some(),
             at_micros: Some(micros(parts.out.now)),
             short_peer_patience_micros: versions.config().periods().short_for_peer().map(micros),
+            asks_for_commit: self.disk_proof.asked,
+            has_committed_for,
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {
@@ -49,6 +52,11 @@ impl Session {
             parts.out.send(Lane::Control, Message::Pulse(pulse));
             self.our_pulse = Some(pulse);
         }
+    }
+
+    /// See [`DiskProof::ask`](super::disk_proof::DiskProof::ask).
+    pub(crate) fn ask_for_commit(&mut self, now: Duration, is_wanted: bool) -> bool {
+        self.disk_proof.ask(now, is_wanted, self.peers_pulse)
     }
 
     /// With the snapshots, which no turn looks at unless one is lacking.

@@ -49,6 +49,11 @@ pub(crate) struct Pulse {
     /// How long the sender waits for a disk, if that is less than 0.2.0 does by default.
     #[n(12)]
     pub(crate) short_peer_patience_micros: Option<u64>,
+    /// See `session::disk_proof`: the sender's question, and the receiver's that it has answered.
+    #[n(13)]
+    pub(crate) asks_for_commit: Option<u64>,
+    #[n(14)]
+    pub(crate) has_committed_for: Option<u64>,
 }
 
 /// It is answered at once, with a heartbeat.

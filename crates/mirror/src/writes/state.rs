@@ -145,6 +145,10 @@ impl Writes {
         self.applied.iter().any(|it| versions.durability().waits_for_own_disk(&it.wait, on_peer))
     }
 
+    pub(crate) fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
     pub(crate) fn oldest_queued(&self) -> Option<Duration> {
         self.queue.front().map(|write| write.arrived)
     }

@@ -461,6 +461,19 @@ fn the_only_writer_goes_on_through_its_peer_within_a_second_of_its_disk_hanging(
 }
 
 #[test]
+fn a_write_of_part_of_a_block_leaves_a_hung_disk_as_soon_unless_the_peers_hangs_too() {
+    for both_hang in [false, true] {
+        let mut pair = selling_with(exclusive(9), A);
+        pair.hang_disk(A, true);
+        pair.hang_disk(B, both_hang);
+        let sale = pair.start_write(A, 0..1);
+        pair.run_for(millis(1000));
+        assert_eq!(pair.take_outcome(sale).map(|it| it.is_ok()), (!both_hang).then_some(true));
+        assert_eq!(separations(&pair, A) == 0, both_hang);
+    }
+}
+
+#[test]
 fn a_writer_keeps_a_disk_that_stalls_together_with_its_peers_or_with_its_memo() {
     for with_memo in [false, true] {
         let mut pair = selling_with(exclusive(9), A);
