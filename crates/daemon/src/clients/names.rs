@@ -137,6 +137,8 @@ pub(super) fn parse_process_key(key: &str) -> Option<(&str, Pid, Option<u64>)> {
 }
 
 const NBD_CLIENT: &str = "nbd-client";
+/// In a manner. QEMU and libnbd ask for those, and the kernel's client does not.
+const STRUCTURED_REPLIES: u8 = 1 << 6;
 
 /// `None` unless it is an `nbd-client`.
 fn nbd_client_key(boot_id: &str, process: &Process) -> Option<String> {
@@ -183,12 +185,24 @@ impl Machine {
         }
     }
 
+    /// `/proc` hides it. If it may be an `nbd-client`, its cache may outlast it, so it goes by its user.
+    fn hidden_process(&self, pid: u32, uid: u32, manner: Manner) -> Client {
+        if manner.0 & STRUCTURED_REPLIES != 0 {
+            return self.process(pid, None, uid, manner);
+        }
+        let name = format!("a hidden process ({})", self.user(uid));
+        without_process((format!("uid {uid}"), name), true, pid, manner)
+    }
+
     /// Of a process outside this one's namespace, nothing shows when it has ended, or whom it has forked.
     /// So holds and fences go by its user.
     fn unix_peer(&self, socket: &Socket, manner: Manner) -> io::Result<Client> {
         let UnixPeer { pid, uid, gid } = UnixPeer::of(socket)?;
         if let Some(pid) = pid {
-            return Ok(self.process(pid, Process::with(pid), uid, manner));
+            return Ok(match Process::with(pid) {
+                None => self.hidden_process(pid, uid, manner),
+                process => self.process(pid, process, uid, manner),
+            });
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
         let mut client = without_process((format!("uid {uid}"), name), true, gid, manner);
@@ -212,5 +226,20 @@ impl Machine {
         let key = format!("{} uid {}", address.key, end.uid);
         let name = format!("{} ({})", address.name, self.user(end.uid));
         (connection, without_process((key, name), true, end.control_group, manner))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hidden_nbd_client_and_its_child_have_one_key_that_outlasts_them() {
+        let machine = Machine { boot_id: "b".into(), users: HashMap::new() };
+        let two = |manner| [1, 2].map(|pid| machine.hidden_process(pid, 0, Manner(manner)));
+        let [parent, child] = two(0);
+        assert!(parent.key == child.key && !parent.is_process);
+        let [qemu, other] = two(STRUCTURED_REPLIES);
+        assert!(qemu.key != other.key && qemu.is_process);
     }
 }

@@ -1,0 +1,28 @@
+# K21: Two programs pass for one holder
+
+Status: open in part
+Found by: a review of the known limits.
+
+## How it showed
+
+Two programs with one certificate or address both get the hold. Under `hidepid`, the fence of `nbd-client` ended with the parent, and its child came in as a stranger ([L6](L06-persistent-nbd-client.md)).
+
+## Cause
+
+A hidden process was known by its number. For the rest, NBD has no name for a client.
+
+## Fix
+
+A hidden process that asks for no structured replies is known by its user.
+
+## Test
+
+`a_hidden_nbd_client_and_its_child_have_one_key_that_outlasts_them`. The real `nbd-client` was not run.
+
+## Cost
+
+Its fence needs `hold --unfence`.
+
+## What is left
+
+Two runs look alike. In one, a program opens a second connection, as `nbdcopy` does, or reconnects. In the other, a second program of that kind connects from the same host. The node gets the same bytes from the same address, and must let the first in.
