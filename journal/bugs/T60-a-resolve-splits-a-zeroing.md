@@ -5,7 +5,7 @@ Found by: an independent test of the clients.
 
 ## How it showed
 
-After `resolve --keep-clients`, the first part of a `NO_HOLE` zeroing was only in the copy, and the rest only in the volume. Another one failed 60 s after its node's disk had hung.
+After `resolve --keep-clients`, the first part of a `NO_HOLE` zeroing was only in the copy, and the rest only in the volume. Another (T64) failed 60 s after its node's disk had hung.
 
 ## Cause
 
@@ -21,7 +21,7 @@ That of T48. A leader that has written nothing alone remembers that for the whol
 
 ## Test
 
-`a_resolve_does_not_split_a_long_zeroing`.
+`a_resolve_does_not_split_a_long_zeroing`, and `a_leader_that_wrote_nothing_alone_takes_a_late_write`.
 
 ## Cost
 
