@@ -42,6 +42,10 @@ fn losses(pair: &Pair) -> [usize; 2] {
     Side::BOTH.map(|side| pair.status(side).losses.len() + pair.status(side).possible_losses.len())
 }
 
+fn has_one_certain_loss(pair: &Pair) -> bool {
+    losses(pair) == [1; 2] && Side::BOTH.map(|side| pair.status(side).losses.len()) == [1; 2]
+}
+
 #[test]
 fn a_disk_that_goes_back_by_a_carried_sale_is_mended_and_says_so() {
     for (seed, (seller, struck, is_cut)) in (0..30).zip(CASES.into_iter().filter(|it| it.2).cycle())
@@ -272,7 +276,7 @@ fn a_sale_is_a_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine_goes_bac
         pair.restore(&backup);
         Side::BOTH.into_iter().for_each(|side| pair.start(side));
         pair.run_for(millis(3000));
-        assert_eq!(Side::BOTH.map(|side| pair.status(side).losses.len()), [1; 2]);
+        assert!(has_one_certain_loss(&pair));
     }
 }
 
@@ -298,7 +302,7 @@ fn a_last_sale_is_a_loss_although_the_nodes_first_meet_while_its_disk_is_out() {
         pair.fail_reads(seller, false);
         assert!(pair.attach(seller, true));
         pair.run_for(millis(3000));
-        unreported.extend((losses(&pair) != [1; 2]).then_some((seed, seller)));
+        unreported.extend((!has_one_certain_loss(&pair)).then_some((seed, seller)));
     }
     assert_eq!(unreported, []);
 }

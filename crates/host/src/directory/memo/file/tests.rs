@@ -251,3 +251,33 @@ fn a_start_takes_over_the_open_stamp_and_the_late_memo_of_an_older_release() {
         }
     }
 }
+
+#[test]
+fn an_open_stamp_hides_no_backup_whatever_has_become_of_its_word() {
+    for fate in ["kept", "gone", "restored"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        file.save(b"older").unwrap();
+        let (backup, older) = (fs::read(&path).unwrap(), file.sequence - 1);
+        let word = leave_open(file, "");
+        let old_word = fs::read(&word).unwrap();
+        // Only the word names a later save.
+        fs::write(&word, format!("{:020} {:020}\n", unix_time().as_micros(), older + TICKS))
+            .unwrap();
+        std::thread::sleep(SLACK + SLACK / 10);
+        fs::write(&path, backup).unwrap();
+        match fate {
+            "gone" => fs::remove_file(&word).unwrap(),
+            "restored" => fs::write(&word, old_word).unwrap(),
+            _ => {}
+        }
+        // Without the word, a stall and a power loss could have left the same files.
+        assert_eq!(Stamp::beside(&path).unwrap().lacks_only_its_word(older), fate == "gone");
+        assert!(MemoFile::overwritten_at(path.clone()).is_some(), "{fate}");
+        let (mut file, _) = MemoFile::open(path).unwrap();
+        assert!(file.touched_at.is_some(), "{fate}");
+        file.save(b"new").unwrap();
+        assert!(!word.exists());
+    }
+}
