@@ -303,3 +303,64 @@ fn an_import_whose_caller_has_gone_by_its_end_changes_nothing() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_equal(&old, &pair.a.read_only_uri());
 }
+
+#[test]
+fn after_an_import_in_a_cut_the_other_sides_sales_are_shown_before_they_are_replaced() {
+    let pair = depot().cuttable().size_bytes(SMALL).start();
+    Record::written(&pair.a, 5..6);
+    pair.separate();
+    Record::written(&pair.b, 5000..5007);
+    wait_for_clients(&pair.a, &[]);
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+    for node in pair.nodes() {
+        assert_mentions(&node.run("diff", &[]).ok(), "b wrote 7 blocks");
+        let plan = node.run("resolve", &["--winner", "a", "--dry-run"]);
+        assert_mentions(&(plan.stdout + &plan.stderr), "7 blocks");
+    }
+}
+
+#[test]
+fn an_import_that_leaves_no_copy_closes_the_other_nodes_clients() {
+    let pair = depot().cuttable().size_bytes(SMALL).config("access = 'shared'").start();
+    let mut till = pair.b.client();
+    till.read(0, 512).unwrap();
+    pair.separate();
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.rejoin("connected");
+    assert!(pair.a.copies().is_empty() && till.read(0, 512).is_err());
+}
+
+#[test]
+fn an_import_that_leaves_no_copy_is_never_merged() {
+    let pair = depot().cuttable().size_bytes(SMALL).start();
+    pair.separate();
+    Record::written(&pair.a, 5000..5001);
+    import(&pair.b, &image(&pair, "new", MIB)).ok();
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+    for node in pair.nodes() {
+        assert_mentions(&resolve(node, "a", &["--merge"]).refused(), "an image was imported");
+    }
+}
+
+#[test]
+fn an_import_in_a_cut_closes_the_clients_of_a_node_whose_disk_is_out() {
+    let disk = FaultyDisk::new();
+    let builder = depot().cuttable().size_bytes(SMALL).config("access = 'shared'");
+    let pair = crate::failed_disk::with_data_in(builder, twinvol_rig::Side::B, &disk.join("data"));
+    let mut till = pair.b.client();
+    disk.fail();
+    till.write(0, b"sale").unwrap();
+    pair.b.wait_for("failed");
+    till.write(0, b"sale").unwrap();
+    pair.link().cut();
+    for node in pair.nodes() {
+        node.wait_until("it is cut off", twinvol_rig::PATIENCE, |it| it["linked"] == false);
+    }
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.link().heal();
+    pair.b.wait_until("it serves", twinvol_rig::PATIENCE, |it| it["serving_through_peer"] == true);
+    assert!(till.read(0, 4).is_err());
+}

@@ -49,6 +49,7 @@ mod mirroring;
 mod missing_mount;
 mod monitoring;
 mod networks;
+mod nightly;
 mod old_disks;
 mod old_formats;
 mod openings;

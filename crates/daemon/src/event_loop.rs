@@ -119,6 +119,8 @@ pub(super) struct EventLoop {
     node: Node,
     link: Link,
     clients: Clients,
+    /// The size that a client is told as it opens the volume.
+    told_size_bytes: u64,
     disk: Drive,
     gauge: Gauge,
     memo: MemoWriter,
@@ -199,6 +201,7 @@ impl EventLoop {
                 &parts.apart,
             ),
             scrub: ScrubSaver::new(parts.directory.clone(), &parts.apart),
+            told_size_bytes: parts.node.size_bytes(),
             node: parts.node,
             link: Link::new(&settings.peer, parts.credentials, config.periods(), waker.clone())?,
             clients: Clients::new(
@@ -523,6 +526,11 @@ impl EventLoop {
             Effect::Notice(notice) => {
                 log!("{}", notices::describe(&notice));
                 if let Notice::Grown { size_bytes } = notice {
+                    // One that has been told the old size would take a part of the volume for all of it.
+                    if size_bytes > self.told_size_bytes && self.node.may_have_missed_growth() {
+                        self.clients.disconnect_from_volume(now);
+                    }
+                    self.told_size_bytes = self.told_size_bytes.max(size_bytes);
                     self.clients.grow(size_bytes);
                 }
                 // The notice may be about a disk that has been replaced in this very turn.

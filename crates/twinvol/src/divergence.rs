@@ -5,6 +5,7 @@ use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::CopyReport;
 use twinvol_admin::report::health::COPY_OUTGROWS_DISK;
+use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_host::directory::Directory;
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{LosersClients, Offline, Preview, Refusal, Resolution};
@@ -140,6 +141,7 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
 
 pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()> {
     let report = Connection::require(directory)?.report()?;
+    let name = SnapshotReport::name_in_backups(&report.snapshots, name);
     let (id, copy) = match snapshots::find(&report, name)? {
         Named::Snapshot(snapshot) => return snapshots::release(directory, snapshot, yes),
         Named::Copy(id, copy) => (id, copy),

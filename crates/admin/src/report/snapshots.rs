@@ -61,7 +61,17 @@ impl SnapshotReport {
         bail!("there is no snapshot called {}; `twinvol snapshots` lists them", name.escape_debug())
     }
 
-    /// The same for one that is to be read.
+    /// The full name of the one that a backup job means. In a cut the job takes a name on both nodes,
+    /// if the first that it tries refuses backups. Only the other's snapshot was backed up.
+    pub fn name_in_backups<'a>(all: &'a [SnapshotReport], name: &'a str) -> &'a str {
+        let namesakes = all.iter().filter(|it| it.name.split('~').next() == Some(name));
+        match Vec::from_iter(namesakes.filter(|it| it.flaw.is_none()))[..] {
+            [fit] if all.iter().all(|it| it.name != name) => &fit.name,
+            _ => name,
+        }
+    }
+
+    /// Like [`Self::named`], for one that is to be read.
     pub fn held<'a>(all: &'a [SnapshotReport], name: &str) -> Result<&'a SnapshotReport> {
         SnapshotReport::named(all, name).and_then(|it| it.check_held().map(|()| it))
     }

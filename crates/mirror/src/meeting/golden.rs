@@ -39,6 +39,7 @@ fn hello() -> Hello {
             replica: Some(tip(17)),
             replica_is_whole: false,
             used_blocks: 37,
+            import: Some(tip(9)),
             replicas_base: Some(tip(5)),
             spans: [(SpanNumber(7), Digest { hash: [8; 16].into(), is_in_hello: true })].into(),
         },

@@ -28,6 +28,9 @@ pub(super) struct VolumePart {
     pub(super) replicas_base: Option<Tip>,
     #[n(6)]
     pub(super) spans: Digests,
+    /// The volume that its last import made.
+    #[n(8)]
+    pub(super) import: Option<Tip>,
 }
 
 impl VolumePart {
@@ -35,6 +38,7 @@ impl VolumePart {
         VolumePart {
             generations: spans.ends(),
             spans: spans.digests(),
+            import: versions.own_import(),
             tip: versions.tip().clone(),
             replica: versions.replica_tip().cloned(),
             replica_is_whole: versions.replica_is_whole(),
@@ -57,6 +61,7 @@ impl VolumePart {
         let generations = self.generations.iter().map(Generation::checked);
         versions
             .learn_all(&generations.collect::<Result<Vec<_>, _>>()?, &self.writes().union(noted));
+        versions.hear_of_import(self.import.clone());
         Ok(())
     }
 }

@@ -11,6 +11,12 @@ impl Node {
         self.parts.versions.size_bytes()
     }
 
+    /// A new or restored server knows only the size that it was set up with, until it has met the peer.
+    pub fn may_have_missed_growth(&self) -> bool {
+        let versions = &self.parts.versions;
+        versions.ledger().empty || versions.is_suspect()
+    }
+
     /// A copy keeps the size that the volume had when it was made.
     pub fn size_of_copy(&self, id: CopyId) -> u64 {
         self.parts.versions.size_of_copy(id)

@@ -12,8 +12,12 @@ impl Node {
     }
 
     /// A node that may give no backup gives none by way of a snapshot either, unless that was fit to be one.
-    /// During a loss none is: it may be older than the only backup of the lost writes.
+    /// During a loss none is: it may be older than the only backup of the lost writes. Nor is an old
+    /// disk's, whose name may mean another one by now.
     pub fn may_open_snapshot(&self, id: CopyId) -> Result<(), Denial> {
+        if self.parts.versions.is_suspect() && !self.parts.versions.ledger().empty {
+            return Err(Denial::NoBackup(BackupFlaw::Behind));
+        }
         let flaw = self.parts.versions.snapshots().get(id).and_then(|it| it.listing.wish.flaw);
         let flaw = self
             .backup_flaw(self.settled_at())

@@ -10,10 +10,15 @@ use crate::versions::{MAX_COPIES, Versions};
 use crate::wire::{Fitness, Standing};
 
 impl Session {
+    /// Whether this node's marks, and the peer's, cover all in which the two volumes differ.
+    pub(super) fn marks_hold(&self, versions: &Versions) -> [bool; 2] {
+        let has_import = versions.lone_imports(&self.met.peers_tip).contains(&true);
+        [&self.met.ours, &self.met.theirs].map(|it| it.changed_covers_volume && !has_import)
+    }
+
     /// Where the two sides differ, if some marks prove nothing. `None`: later.
     pub(super) fn differences_to_show(&self, versions: &mut Versions) -> Option<BlockSet> {
-        let marks_hold =
-            self.met.ours.changed_covers_volume && self.met.theirs.changed_covers_volume;
+        let marks_hold = self.marks_hold(versions) == [true; 2];
         match versions.replica().filter(|_| self.is_diverged() && self.is_fed() && !marks_hold) {
             Some(replica) => versions.compare(replica).cloned(),
             None => Some(BlockSet::new()),
@@ -82,8 +87,7 @@ impl Session {
                 _ => generation,
             }
         });
-        let mut marks_hold =
-            [ours, theirs].map(|it| it.changed_covers_volume && !has_imported.contains(&true));
+        let mut marks_hold = self.marks_hold(versions);
         if !is_first {
             marks_hold.reverse();
             sides.reverse();

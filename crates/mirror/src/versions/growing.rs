@@ -39,6 +39,14 @@ impl Versions {
         }
     }
 
+    /// For the memo. An outdated disk may be another volume's, so its size is not taken for this one's.
+    pub(super) fn growth_to_note(&mut self) -> Option<[u32; 2]> {
+        if !self.memo().lacks_watermark() || self.ledger.empty {
+            self.noted_growth = self.sizes.first_blocks.map(|first| [first, self.volume_blocks]);
+        }
+        self.noted_growth
+    }
+
     /// A new or restored disk may be from before a growth, and no client may be told that size.
     pub(super) fn regain_size(&mut self, [first_blocks, blocks]: [u32; 2]) {
         if (first_blocks..blocks).contains(&self.volume_blocks) {

@@ -39,10 +39,23 @@ impl Versions {
         Imported { changed_blocks, copy }
     }
 
-    /// Whether `new` has an import that `old` lacks.
+    pub(crate) fn own_import(&self) -> Option<Tip> {
+        self.last_import().map(|(_, tip)| tip)
+    }
+
+    /// At each meeting, since no copy tells of an import that found nothing to keep.
+    pub(crate) fn hear_of_import(&mut self, import: Option<Tip>) {
+        self.peers_import = import;
+    }
+
+    fn has_peer_imported_since(&self, old: &Tip, peers_tip: &Tip) -> bool {
+        self.has_import_between(old, peers_tip)
+            || self.peers_import.iter().any(|import| self.is_between(import, old, peers_tip))
+    }
+
+    /// Whether `new` has an import that `old` lacks, as far as this disk shows.
     pub(super) fn has_import_between(&self, old: &Tip, new: &Tip) -> bool {
-        // One that found nothing to keep is known only to the node that made it.
-        let own = self.last_import().map(|(_, tip)| tip);
+        let own = self.own_import();
         let listed = self.catalogue.copies().iter().filter_map(|it| self.import_of(&it.listing));
         listed.chain(&own).any(|import| self.is_between(import, old, new))
     }
@@ -51,7 +64,7 @@ impl Versions {
     pub(crate) fn lone_imports(&self, peers_tip: &Tip) -> [bool; 2] {
         [
             self.has_import_between(peers_tip, self.tip()),
-            self.has_import_between(self.tip(), peers_tip),
+            self.has_peer_imported_since(self.tip(), peers_tip),
         ]
     }
 
@@ -71,7 +84,7 @@ impl Versions {
     /// Whether the peer's volume has an import that this node's clients have yet to be served from.
     pub(crate) fn is_import_news(&self, peers_tip: &Tip) -> bool {
         let served = self.watermark().union(self.replica_tip().unwrap_or(self.tip()));
-        self.has_import_between(&served.union(self.tip()), peers_tip)
+        self.has_peer_imported_since(&served.union(self.tip()), peers_tip)
     }
 
     /// The import that left this copy, if one did. No other copy counts its changes from a later version.

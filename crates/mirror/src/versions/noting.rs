@@ -119,8 +119,8 @@ impl Versions {
         let unsent = self.unsent_in(&later.union(&cargo.had.all()));
         let commit = self.store.durable_commit();
         let mut copy = self.memo().drivers_copy(&note, commit, later, &unsent, &cargo);
-        if let Some(first_blocks) = self.sizes.first_blocks {
-            twinvol_memo::Memo::append_growth(&mut copy, [first_blocks, self.volume_blocks]);
+        if let Some(growth) = self.growth_to_note() {
+            twinvol_memo::Memo::append_growth(&mut copy, growth);
         }
         self.pin_for_save(unsent);
         copy.into()

@@ -13,8 +13,8 @@ use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
 use super::full::{self, ReadSnapshot};
+use super::image::Image;
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
-use crate::args;
 
 /// A longer one has a loop.
 const LONGEST_CHAIN: usize = 10_000;
@@ -77,16 +77,16 @@ pub(super) fn check_nothing_lies_over(
 
 /// The older backup is always named, or QEMU would take every block that has not changed for zeros.
 pub(super) fn label(
-    args: &args::Export,
+    image: &Image<'_>,
     snapshot: Option<&SnapshotReport>,
     since: &SnapshotReport,
     read: ReadSnapshot,
 ) -> Result<Label> {
-    let likely = [".qcow2", ".img", ".raw"].map(|it| format!("{}{it}", since.name).into_bytes());
-    let written = |name: &&Vec<u8>| Some(beside(&args.file, name).metadata().ok()?.modified().ok());
-    let newest = likely.iter().filter(|it| written(it).is_some()).max_by_key(written);
-    let given = args.backing.as_ref().map(|it| it.as_os_str().as_bytes());
-    let backing = given.unwrap_or(newest.unwrap_or(&likely[0]));
+    let args = image.args;
+    let backing = match &args.backing {
+        Some(given) => given.as_os_str().as_bytes(),
+        None => &guess_backing(image, &since.name)?.into_bytes(),
+    };
     // QEMU takes what precedes such a colon for a protocol.
     let has_colon = backing.iter().find(|it| b":/".contains(it)) == Some(&b':');
     let backing = [if has_colon { &b"./"[..] } else { b"" }, backing].concat();
@@ -100,6 +100,39 @@ pub(super) fn label(
     check_is_of(&older, format, since, read)?;
     let snapshot = snapshot.map(SnapshotReport::copy_id).transpose()?;
     Ok(Label { format, backing, snapshot, since: Some((since.copy_id()?, since.size_bytes)) })
+}
+
+pub(super) fn is_at_hand(file: &Path, label: &Label) -> bool {
+    beside(file, &label.backing).exists()
+}
+
+fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
+    const ENDINGS: [&str; 3] = [".qcow2", ".img", ".raw"];
+    let file = &image.args.file;
+    // It may have been backed up before it met its namesake.
+    let first_name = snapshot.split('~').next().unwrap_or(snapshot);
+    let likely =
+        [first_name, snapshot].map(|name| ENDINGS.map(|it| format!("{name}{it}"))).concat();
+    let written =
+        |name: &&String| Some(beside(file, name.as_bytes()).metadata().ok()?.modified().ok());
+    let newest = likely.iter().filter(|it| written(it).is_some()).max_by_key(written);
+    let others = file.with_file_name(".").read_dir().into_iter().flatten().flatten();
+    let others = others.filter(|it| !is_same(&it.path(), file));
+    let others = Vec::from_iter(others.map(|it| it.file_name().to_string_lossy().into_owned()));
+    let is_packed = |name: &&String| {
+        let mut endings = others.iter().filter_map(|it| it.strip_prefix(*name)?.strip_prefix('.'));
+        endings.any(|it| !it.starts_with("partial-"))
+    };
+    if let Some(found) = newest.or_else(|| likely.iter().find(is_packed)) {
+        return Ok(found.clone());
+    }
+    ensure!(
+        image.is_stream() || !others.iter().any(|name| ENDINGS.iter().any(|it| name.ends_with(it))),
+        "other backups are beside {}, but that of {snapshot} is not, so it may never have been made; \
+         {REMEDY}",
+        file.display()
+    );
+    Ok(format!("{snapshot}{}", ENDINGS[0]))
 }
 
 fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {

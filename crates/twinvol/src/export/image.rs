@@ -69,6 +69,8 @@ impl Output {
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
     pub(super) possible_losses: Vec<Loss>,
+    /// This node, if it is selling without the other.
+    pub(super) seller: Option<String>,
     /// What had the name before the image's moment. Anything else may be newer.
     earlier: Option<Occupant>,
     snapshot: Option<CopyId>,
@@ -89,6 +91,7 @@ fn occupant(path: &Path) -> Option<Occupant> {
 
 impl<'a> Image<'a> {
     pub(super) fn begin(args: &'a args::Export) -> Result<Image<'a>> {
+        let earlier = occupant(&args.file);
         let destination = match Stream::open(&args.file)? {
             Some(stream) => {
                 fs::read_link(stream.link()).map_or(Ok(()), |it| check_not_a_nodes(args, &it))?;
@@ -105,7 +108,8 @@ impl<'a> Image<'a> {
         Ok(Image {
             args,
             possible_losses,
-            earlier: occupant(&args.file),
+            earlier,
+            seller: None,
             snapshot: None,
             output,
             overlay,
@@ -152,6 +156,22 @@ impl<'a> Image<'a> {
             "{flaw}, so {outcome}; export on the other node, or pass --salvage"
         );
         eprintln!("WARNING: {flaw}.");
+        Ok(())
+    }
+
+    /// A seller that has restarted or taken over cannot vouch for its peer, and so replaces nothing. But
+    /// its sales are on one disk, and the job has no better node to ask, so it does give a new file.
+    pub(super) fn admit_flaw_of(
+        &self,
+        node: &str,
+        flaw: BackupFlaw,
+        words: impl std::fmt::Display,
+    ) -> Result<()> {
+        let is_sellers = flaw == BackupFlaw::Apart && self.seller.as_deref() == Some(node);
+        if !is_sellers || self.is_stream() || self.replaces_file() {
+            return self.admit_flaw(words);
+        }
+        eprintln!("WARNING: {words}.");
         Ok(())
     }
 

@@ -20,7 +20,9 @@ use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{Range, Report};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
-use twinvol_mirror::{BackupFlaw, CopyId, Export, Freshness, Offline, Refusal, State, Walked};
+use twinvol_mirror::{
+    Access, BackupFlaw, CopyId, Export, Freshness, Offline, Refusal, State, Status, Walked,
+};
 use twinvol_store::BLOCK_BYTES;
 
 use self::full::{ReadSnapshot, Visit};
@@ -28,6 +30,8 @@ use self::image::Image;
 use crate::args;
 
 const PARTIAL: &str = "WARNING: that copy never arrived whole, and mixes older and newer blocks.";
+const OLD_DISK: &str =
+    "this disk is not current, and its snapshots may be old ones or another volume's";
 
 pub(super) fn export(args: &args::Export) -> Result<()> {
     let directory = args.node.directory();
@@ -50,8 +54,10 @@ fn choose<'a>(
     volume_bytes: u64,
     read: ReadSnapshot,
 ) -> Result<[Option<&'a SnapshotReport>; 2]> {
-    let held =
-        |name: &Option<String>| name.as_ref().map(|it| SnapshotReport::held(all, it)).transpose();
+    let held = |name: &Option<String>| {
+        let name = name.as_ref().map(|it| SnapshotReport::name_in_backups(all, it));
+        name.map(|it| SnapshotReport::held(all, it)).transpose()
+    };
     let (snapshot, since) = (held(&image.args.snapshot)?, held(&image.args.since)?);
     if let Some(since) = since {
         snapshot.into_iter().chain([since]).try_for_each(SnapshotReport::check_complete)?;
@@ -61,12 +67,20 @@ fn choose<'a>(
             "--since needs the older of two snapshots; `twinvol snapshots` lists them, oldest first"
         );
     }
-    // The older one too: the backup of that name may be of the other node's snapshot.
-    for SnapshotReport { name, node, flaw, .. } in snapshot.into_iter().chain(since) {
-        let then = flaw.map(|flaw| format!("node {node} said when it took {name}: {flaw}"));
-        then.into_iter().try_for_each(|it| image.admit_flaw(it))?;
+    let label = since.map(|since| chain::label(image, snapshot, since, read)).transpose()?;
+    // A backup of that name that cannot be checked may be of the other node's snapshot.
+    let is_checked = label.as_ref().is_some_and(|it| chain::is_at_hand(&image.args.file, it));
+    for SnapshotReport { name, node, flaw, .. } in
+        snapshot.into_iter().chain(since.filter(|_| !is_checked))
+    {
+        if let Some(flaw) = *flaw {
+            image.admit_flaw_of(
+                node,
+                flaw,
+                format!("node {node} said when it took {name}: {flaw}"),
+            )?;
+        }
     }
-    let label = since.map(|since| chain::label(image.args, snapshot, since, read)).transpose()?;
     let id = snapshot.map(SnapshotReport::copy_id).transpose()?;
     image.be_of(id, snapshot.map_or(volume_bytes, |it| it.size_bytes), label)?;
     Ok([snapshot, since])
@@ -86,6 +100,15 @@ fn unspoken_flaw(report: &Report) -> Option<BackupFlaw> {
         Freshness::Current if report.status.state != State::Diverged => None,
         Freshness::Current | Freshness::PossiblyBehind => Some(BackupFlaw::Apart),
     }
+}
+
+/// It has writes that the other node lacks, and the volume is in use here now.
+fn sells_alone(status: &Status) -> bool {
+    let is_in_use = match status.access {
+        Access::Exclusive => status.holders.contains(&status.node),
+        _ => status.client_list.iter().any(|it| it.node == status.node),
+    };
+    is_in_use && status.changed_blocks > 0
 }
 
 fn read_snapshot(directory: &Directory, id: CopyId, visit: &mut Visit) -> Result<()> {
@@ -112,6 +135,8 @@ fn read_from_daemon(
     image: &mut Image<'_>,
 ) -> Result<()> {
     let (before, copy) = (daemon.report()?, image.args.copy);
+    let node = &before.status.node;
+    image.seller = sells_alone(&before.status).then(|| node.clone());
     let read: ReadSnapshot = &mut |id, visit| read_snapshot(directory, id, visit);
     let [snapshot, since] = choose(image, &before.snapshots, before.size_of(copy), read)?
         .map(|it| it.map(SnapshotReport::copy_id).transpose());
@@ -122,6 +147,9 @@ fn read_from_daemon(
     let after = Connection::require(directory)?.report()?;
     let unspoken = unspoken_flaw(&before).or(unspoken_flaw(&after));
     if snapshot.is_some() {
+        if before.status.outdated || after.status.outdated {
+            image.admit_flaw(OLD_DISK)?;
+        }
         let flaw = after.status.backup_flaw.or(unspoken);
         flaw.into_iter().try_for_each(|it| image.admit_flaw_since_snapshot(it))?;
     } else if let Some(id) = copy {
@@ -129,7 +157,7 @@ fn read_from_daemon(
             eprintln!("{PARTIAL}");
         }
     } else {
-        unspoken.into_iter().try_for_each(|it| image.admit_flaw(it))?;
+        unspoken.into_iter().try_for_each(|it| image.admit_flaw_of(node, it, it))?;
     }
     ensure!(
         snapshot.is_some() || before.size_of(copy) == after.size_of(copy),
@@ -139,7 +167,7 @@ fn read_from_daemon(
     let mut data = Vec::new();
     loop {
         match response {
-            Response::Flawed(flaw) => image.admit_flaw(flaw)?,
+            Response::Flawed(flaw) => image.admit_flaw_of(node, flaw, flaw)?,
             Response::Data(range) => {
                 data.resize(usize::try_from(range.length)?, 0);
                 daemon.read_data(&mut data)?;
@@ -167,6 +195,9 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy), read)?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
+        if store.is_behind(memo.as_deref())? {
+            image.admit_flaw(OLD_DISK)?;
+        }
         let has_loss = store.has_loss(memo.as_deref())?;
         image.admit_flaw_since_snapshot(if has_loss {
             BackupFlaw::Loss
@@ -228,10 +259,11 @@ fn check_stopped(
     };
     let Some(flaw) = flaw else {
         if args.copy.is_none() {
-            // A disk that has been taken to another machine has no memo, and must still give a new image.
+            // A disk that has been taken to another machine must still give a new image. No job runs there.
+            let is_node = args.node.directory().has_settings();
             let lost_memo = store.has_lost_memo(memo)?.then_some(BackupFlaw::MemoLost);
             for flaw in lost_memo.into_iter().chain([BackupFlaw::Stopped]) {
-                match image.is_stream() || image.replaces_file() {
+                match is_node || image.is_stream() || image.replaces_file() {
                     true => image.admit_flaw(flaw)?,
                     false => eprintln!("WARNING: {flaw}."),
                 }

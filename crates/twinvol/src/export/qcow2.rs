@@ -101,7 +101,7 @@ impl Header {
             backing: name.get(..word(header, 16)? as usize)?.into(),
             format: if format == b"raw" { Format::Raw } else { Format::Qcow2 },
             snapshot: id(0),
-            since: id(8).zip(long(ours, 16)),
+            since: id(8).zip(ours.last_chunk().copied().map(u64::from_be_bytes)),
         };
         let l1_end = long(header, 40)?.saturating_add(u64::from(word(header, 36)?) * 8);
         let directory = long(bitmaps, 16).zip(long(bitmaps, 8));
@@ -232,9 +232,12 @@ impl Layout {
         let Tail { count_table, l1, bitmap_directory, .. } = self.tail();
         let id = |it: Option<CopyId>| it.map_or(0, |it| 1 << 32 | u64::from(it.0));
         let (since, since_bytes) = since.unzip();
+        // The guard of 0.2.0 reads the older backup's name at a fixed place, which is just after these ids.
+        let ids = bytes_of([id(*snapshot), id(since)]);
+        let ours = [ids, name.clone(), bytes_of([since_bytes.unwrap_or(0)])];
         let extensions = [
             extension(BACKING_FORMAT, format.name().as_bytes()),
-            extension(SNAPSHOT, &bytes_of([id(*snapshot), id(since), since_bytes.unwrap_or(0)])),
+            extension(SNAPSHOT, &ours.concat()),
             extension(BITMAPS, &bytes_of([1 << 32, BITMAP_ENTRY_BYTES, bitmap_directory])),
             extension(0, &[]),
         ]

@@ -1,0 +1,307 @@
+//! Follows docs/backups.md to the letter. Each night's backup restores that night's volume, or a command fails.
+
+use std::fs;
+
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Side};
+
+use crate::support::*;
+
+const MANUAL: &str = include_str!("../../docs/backups.md");
+
+/// The manual's first block of commands that has these words.
+fn recipe(words: &str) -> &'static str {
+    let mut blocks = MANUAL.split("\n\n").filter(|it| it.starts_with("    "));
+    blocks.find(|it| it.contains(words)).expect("the manual has it")
+}
+
+/// Runs in the scratch directory, as if on that node. `a` and `b` run a subcommand on those.
+fn on(pair: &Pair, node: &Node, script: &str) -> Output {
+    let prelude = format!(
+        r#"node={}
+        sudo() {{ if [ $1 = twinvol ]; then {BINARY} $2 $node "${{@:4}}"; else "$@"; fi; }}
+        a() {{ {BINARY} $1 ./a "${{@:2}}"; }}; b() {{ {BINARY} $1 ./b "${{@:2}}"; }}"#,
+        text(&node.settings.dir)
+    );
+    let script = (script.replace("/backup/", ""))
+        .replace("/run/twinvol/depot.sock", text(&node.settings.dir.with_extension("nbd")));
+    let mut command = node.command("bash");
+    command.args(["-eo", "pipefail", "-c", &format!("{prelude}\n{script}")]);
+    twinvol_rig::run(command.current_dir(pair.scratch()))
+}
+
+/// `a` sells, and `b` is the standby.
+struct Depot {
+    pair: Pair,
+    record: Record,
+    sold: u64,
+}
+
+impl Depot {
+    fn new() -> Depot {
+        let builder = depot().cuttable().size_bytes(16 * MIB).config("access = 'exclusive'");
+        let mut it = Depot { pair: builder.start(), record: Record::default(), sold: 0 };
+        it.sell(&mut it.pair.a.client());
+        it
+    }
+
+    fn sell(&mut self, till: &mut twinvol_rig::nbd::Client) {
+        self.record.try_write(till, self.sold..self.sold + 20).unwrap();
+        self.sold += 10;
+    }
+
+    fn run(&self, script: &str) -> Output {
+        on(&self.pair, &self.pair.b, script)
+    }
+
+    #[track_caller]
+    fn assert_gives_volume(&self, script: &str) {
+        self.run(&format!("rm -f depot.img\n{script}")).ok();
+        let image = self.pair.scratch().join("depot.img");
+        assert_eq!(image.metadata().unwrap().len(), self.pair.a.count("size_bytes"));
+        self.record.assert_in_image(&image);
+    }
+
+    /// It tries the standby first.
+    fn night(&self, day: &str, before: &str) -> Output {
+        let job = recipe("--since mon").replace(" --backing mon.img", "");
+        let job = job.replace("tue", day).replace("mon", before);
+        Some(self.run(&job))
+            .filter(Output::succeeded)
+            .unwrap_or_else(|| on(&self.pair, &self.pair.a, &job))
+    }
+
+    #[track_caller]
+    fn assert_night(&self, day: &str, before: &str) {
+        self.night(day, before).ok();
+        self.assert_gives_volume(&format!("qemu-img convert -O raw {day}.qcow2 depot.img"));
+    }
+}
+
+const MONDAY: &str = "a snapshot mon; a export --snapshot mon mon.img";
+
+#[test]
+fn each_recipe_gives_the_volume() {
+    let mut depot = Depot::new();
+    let mut followed = Vec::new();
+    let mut recipe = |words| {
+        followed.push(recipe(words));
+        recipe(words)
+    };
+    let full = recipe("--overwrite");
+    depot.assert_gives_volume(full);
+    depot.assert_gives_volume("unzstd depot.img.zst");
+    depot.assert_gives_volume(recipe("nbdcopy"));
+    depot.run(recipe("mon.img.zst")).ok();
+    depot.sell(&mut depot.pair.a.client());
+    let (export, release) = recipe("--since mon").rsplit_once('\n').unwrap();
+    depot.run(export).ok();
+    assert_mentions(&depot.run(recipe("nbdinfo")).ok(), "81920");
+    depot.assert_gives_volume(&[recipe("qemu-img convert"), recipe("cmp"), release].join("\n"));
+    depot.assert_gives_volume("qemu-img commit tue.qcow2; cp mon.img depot.img");
+
+    depot.pair.separate();
+    depot.run(full).refused();
+    depot.run(&format!("{} --yes", recipe("accept"))).ok();
+    depot.assert_gives_volume(full);
+    assert_eq!(followed.len(), MANUAL.matches("\n\n    ").count(), "a recipe is not followed");
+}
+
+#[test]
+fn the_chain_restores_through_a_cut_a_stopped_standby_a_growth_and_a_new_disk() {
+    let mut depot = Depot::new();
+    depot.run(MONDAY).ok();
+    let mut till = depot.pair.a.client();
+    depot.sell(&mut till);
+    depot.pair.separate();
+    depot.sell(&mut till);
+    depot.assert_night("cut", "mon");
+    depot.pair.rejoin("connected");
+    depot.sell(&mut till);
+    depot.assert_night("met", "cut");
+
+    depot.pair.b.stop();
+    depot.sell(&mut till);
+    depot.assert_night("down", "met");
+    depot.assert_gives_volume("b export depot.img || a export depot.img");
+    depot.pair.b.start();
+    depot.pair.wait_for("connected");
+    drop(till);
+    depot.run("a grow 32MiB").ok();
+    depot.sold = 20 * MIB / BLOCK;
+    depot.sell(&mut depot.pair.a.client());
+    depot.assert_night("grown", "down");
+    depot.pair.replace_disk(Side::B);
+    depot.pair.b.start();
+    depot.pair.wait_for("connected");
+    depot.sell(&mut depot.pair.a.client());
+    depot.assert_night("new", "grown");
+}
+
+#[test]
+fn a_seller_that_has_restarted_in_a_cut_gives_new_files_and_replaces_none() {
+    let mut depot = Depot::new();
+    depot.run(MONDAY).ok();
+    depot.pair.separate();
+    depot.pair.a.stop();
+    depot.pair.a.start();
+    depot.run("a export depot.img").refused();
+    let mut till = depot.pair.a.client();
+    depot.sell(&mut till);
+    depot.assert_gives_volume("b export depot.img || a export depot.img");
+    depot.run("a export depot.img --overwrite").refused();
+    depot.run("a export - >/dev/null").refused();
+    depot.assert_night("cut", "mon");
+    depot.pair.rejoin("connected");
+    depot.sell(&mut till);
+    assert_mentions(
+        &depot.run("a snapshot met; a export --since cut --snapshot met met.qcow2").refused(),
+        "cut~a",
+    );
+    depot.assert_gives_volume(
+        "a export --since cut~a --snapshot met met.qcow2; qemu-img convert met.qcow2 depot.img",
+    );
+}
+
+#[test]
+fn the_night_after_one_that_failed_fails_too() {
+    let depot = Depot::new();
+    depot.run(MONDAY).ok();
+    let full = Mount::small(8 * MIB);
+    full.fill();
+    depot.run("a snapshot tue; a export --snapshot tue - | true").refused();
+    let export = format!("a export --snapshot tue --since mon {}", text(&full.join("tue.qcow2")));
+    depot.run(&export).refused();
+    assert!(!full.join("tue.qcow2").exists());
+    depot.night("wed", "tue").refused();
+}
+
+#[test]
+fn an_increment_that_is_cut_short_does_not_restore() {
+    let mut depot = Depot::new();
+    depot.run(MONDAY).ok();
+    depot.sell(&mut depot.pair.a.client());
+    depot.assert_night("tue", "mon");
+    for length in ["4096", "50000", "-8192", "-32"] {
+        depot.run(&format!("cp tue.qcow2 short; truncate -s {length} short")).ok();
+        depot.run("qemu-img convert -O raw short depot.img").refused();
+    }
+}
+
+#[test]
+fn an_increment_lies_over_no_short_compressed_or_unrelated_base() {
+    let mut depot = Depot::new();
+    depot.run(MONDAY).ok();
+    depot.sell(&mut depot.pair.a.client());
+    depot.run("head -c 1M mon.img >short.img; zstd <mon.img >packed.img; a export other.img").ok();
+    for base in ["short.img", "packed.img", "other.img"] {
+        let export = depot.run(&format!("a export --since mon --backing {base} tue.qcow2"));
+        assert_mentions(&export.refused(), base);
+    }
+    depot.assert_gives_volume(
+        "cp mon.img 23:00.img; a export --since mon --backing 23:00.img tue.qcow2
+        qemu-img convert -O raw tue.qcow2 depot.img",
+    );
+    depot.run("qemu-img rebase -u -b mon.img -F raw tue.qcow2").ok();
+    assert_mentions(&depot.run("a export mon.img --overwrite").refused(), "spoilt");
+}
+
+#[test]
+fn an_increment_names_its_base_where_the_guard_of_0_2_0_looks() {
+    let depot = Depot::new();
+    depot.run(&format!("{MONDAY}; a export --since mon tue.qcow2")).ok();
+    let header = fs::read(depot.pair.scratch().join("tue.qcow2")).unwrap();
+    assert!(header[120..].starts_with(b"twin") && header[144..].starts_with(b"mon.img"));
+}
+
+#[test]
+fn a_standby_in_a_cut_replaces_no_backup_by_a_snapshot_or_through_an_old_daemon() {
+    let depot = Depot::new();
+    depot.run("b snapshot mon; echo newer >night.img").ok();
+    depot.pair.separate();
+    depot.run("b export --snapshot mon night.img --overwrite").refused();
+    let old = as_first_release(&depot.pair.b);
+    let export = on(&depot.pair, &old, "sudo twinvol export depot night.img --overwrite");
+    assert_mentions(&export.refused(), "not mirroring");
+    assert_eq!(depot.run("cat night.img").ok().trim(), "newer");
+}
+
+#[test]
+fn a_backup_that_is_written_during_an_export_stays() {
+    let depot = Depot::new();
+    let pid = depot.pair.b.pid().unwrap();
+    let export = depot.run(&format!(
+        "kill -STOP {pid}; b export night.img --overwrite &
+        until compgen -G '*.partial-*' >/dev/null; do sleep 0.01; done
+        echo newer >night.img; kill -CONT {pid}; wait $!"
+    ));
+    export.refused();
+    assert_eq!(depot.run("cat night.img").ok().trim(), "newer");
+}
+
+#[test]
+fn a_new_disk_or_server_gives_no_backup_of_the_size_from_before_a_growth() {
+    let mut depot = Depot::new();
+    let (pair, b) = (&depot.pair, &depot.pair.b);
+    depot.run("a grow 32MiB").ok();
+    b.stop();
+    pair.link().cut();
+    fs::remove_dir_all(data_dir(b)).unwrap();
+    b.start();
+    assert_eq!(tool("nbdinfo", &["--size", &b.read_only_uri().to_string()]).trim(), "33554432");
+
+    b.stop();
+    depot.pair.replace_disk(Side::B);
+    let (pair, b) = (&depot.pair, &depot.pair.b);
+    b.start();
+    let mut early = b.reader();
+    pair.link().heal();
+    b.wait_until("it is filled", PATIENCE, |it| it["state"] == "connected");
+    assert!(early.read(0, 512).is_err(), "it was told the old size, and is served");
+}
+
+#[test]
+fn a_stopped_nodes_increment_has_swept_data_that_the_older_snapshot_had_overwritten() {
+    let depot = Depot::new();
+    sweep(&depot.pair.a);
+    depot.run("a snapshot sun").ok();
+    Record::written(&depot.pair.a, 0..5);
+    depot.run(MONDAY).ok();
+    depot.pair.b.stop();
+    wait_for_clients(&depot.pair.a, &[]);
+    depot.run("a promote sun --yes").ok();
+    depot.pair.a.kill();
+    depot.run("a export --since mon tue.qcow2 --salvage; a export --snapshot sun sun.img").ok();
+    depot.run("qemu-img compare tue.qcow2 sun.img").ok();
+}
+
+/// Starts `b` with the disk of another depot, on which that script has run.
+fn with_a_foreign_disk(script: &str) -> Depot {
+    let (depot, other) = (Depot::new(), Depot::new());
+    other.run(script).ok();
+    other.pair.b.stop();
+    depot.pair.b.stop();
+    depot.run(&format!("rm -r b/data; mv {} b", text(&data_dir(&other.pair.b)))).ok();
+    depot.pair.b.start();
+    depot.pair.b.wait_until("they have met", PATIENCE, |it| it["rule"].is_string());
+    depot
+}
+
+#[test]
+fn another_depots_grown_disk_does_not_grow_this_volume() {
+    let depot = with_a_foreign_disk("a grow 32MiB");
+    depot.pair.b.stop();
+    depot.run("rm -r b/data").ok();
+    depot.pair.b.start();
+    depot.pair.wait_for("connected");
+    assert_eq!(depot.pair.nodes().map(|it| it.count("size_bytes")), [16 * MIB; 2]);
+}
+
+#[test]
+fn another_depots_disk_gives_none_of_its_snapshots_as_a_backup() {
+    let depot = with_a_foreign_disk("a snapshot night");
+    let export = "b export --snapshot night - >/dev/null";
+    assert_mentions(&depot.run(export).refused(), "not current");
+    depot.run("nbdcopy 'nbd+unix:///depot@night?socket=/run/twinvol/depot.sock' null:").refused();
+    depot.pair.b.stop();
+    assert_mentions(&depot.run(export).refused(), "not current");
+}
