@@ -56,14 +56,26 @@ fn assert_backs_up(pair: &Pair, node: &Node, record: &Record) {
 
 #[track_caller]
 fn assert_makes_no_backup(pair: &Pair, node: &Node, reason: &str) {
+    assert_replaces_no_backup(pair, node, reason);
+    assert_mentions(&shell(pair, node, "tv_export new.img").refused(), reason);
+    assert!(!pair.scratch().join("new.img").exists());
+}
+
+#[track_caller]
+fn assert_gives_only_new_files(pair: &Pair, node: &Node, record: &Record) {
+    assert_replaces_no_backup(pair, node, "may have newer writes");
+    shell(pair, node, "rm -f own.img; tv_export own.img").ok();
+    record.assert_in_image(&pair.scratch().join("own.img"));
+}
+
+#[track_caller]
+fn assert_replaces_no_backup(pair: &Pair, node: &Node, reason: &str) {
     let kept = shell(pair, node, "echo newer >night.img; tv_export night.img --overwrite");
     assert_mentions(&kept.refused(), reason);
     assert_eq!(fs::read(pair.scratch().join("night.img")).unwrap(), b"newer\n");
     assert_mentions(&shell(pair, node, "tv_export - | cat >piped.img").refused(), "--salvage");
     assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
     if node.is_running() {
-        assert_mentions(&shell(pair, node, "tv_export new.img").refused(), reason);
-        assert!(!pair.scratch().join("new.img").exists());
         assert_mentions(&open_now(node).map(drop).unwrap_err(), reason);
         let status = node.run("status", &[]).ok();
         assert_mentions(&Vec::from_iter(status.split_whitespace()).join(" "), reason);
@@ -97,10 +109,11 @@ fn in_a_cut_only_the_holders_backups_go_on_even_if_the_standby_takes_over() {
         assert_mentions(&listing.ok(), "@now");
 
         let mut rival = standby.client();
-        old.clone().try_write(&mut rival, 5..6).unwrap();
-        assert_makes_no_backup(&pair, standby, "may have newer writes");
+        let mut rivals = old.clone();
+        rivals.try_write(&mut rival, 5..6).unwrap();
+        assert_gives_only_new_files(&pair, standby, &rivals);
         pair.rejoin("diverged");
-        assert_makes_no_backup(&pair, standby, "may have newer writes");
+        assert_gives_only_new_files(&pair, standby, &rivals);
         assert_backs_up(&pair, holder, &record);
 
         // The sales may have moved.

@@ -15,7 +15,10 @@ fn a_sparse_raw_image_can_be_exported_running_stopped_or_crashed() {
     let record = Record::written(&pair.a, (0..500).map(|n| n * 523));
     let export = |node: &Node, name: &str| {
         let path = pair.scratch().join(name);
-        node.run("export", &[text(&path)]).ok();
+        match node.is_running() {
+            true => drop(node.run("export", &[text(&path)]).ok()),
+            false => export_stopped(node, &path),
+        }
         record.assert_in_image(&path);
         let image = fs::metadata(&path).unwrap();
         assert_eq!(image.len(), node.settings.size_bytes);
@@ -149,7 +152,7 @@ fn a_node_whose_disk_is_outdated_or_may_be_exports_only_as_a_salvage() {
         pair.b.start();
         pair.b.run("accept", &["--yes"]).ok();
         pair.b.stop();
-        pair.b.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
+        export_stopped(&pair.b, &pair.scratch().join("accepted.img"));
     }
 }
 
@@ -163,7 +166,7 @@ fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_export
         }
         for node in pair.nodes() {
             let image = pair.scratch().join("nightly.img");
-            node.run("export", &[text(&image)]).ok();
+            export_stopped(node, &image);
             record.assert_in_image(&image);
             fs::remove_file(image).unwrap();
         }
@@ -181,7 +184,7 @@ fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_export
     assert_critical(&pair.a, "WRITES_OUT_OF_REACH");
     pair.a.run("accept", &["--yes"]).ok();
     pair.a.stop();
-    pair.a.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
+    export_stopped(&pair.a, &pair.scratch().join("accepted.img"));
 }
 
 #[test]
@@ -202,30 +205,27 @@ fn a_running_node_that_is_behind_warns_and_replaces_no_backup_when_its_peers_dis
 }
 
 #[test]
-fn an_export_warns_unless_its_node_knows_that_it_is_current() {
+fn an_export_is_refused_unless_its_node_knows_that_it_is_current() {
     let pair = depot().cuttable().start();
     let image = pair.scratch().join("standby.img");
-    let warns = || {
-        let export = pair.b.run("export", &[text(&image)]);
-        let export = match export.stderr.contains("no image was written") {
-            true => pair.b.run("export", &[text(&image), "--salvage"]),
-            false => export,
-        };
-        assert!(export.succeeded(), "{export:?}");
+    let assert_refused = |reason| {
+        assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), reason);
+        assert!(!image.exists());
+        assert_mentions(&pair.b.run("export", &[text(&image), "--salvage"]).stderr, reason);
         fs::remove_file(&image).unwrap();
-        export.stderr.contains("WARNING")
     };
-    assert!(!warns());
+    assert_eq!(pair.b.run("export", &[text(&image)]).stderr, "");
+    fs::remove_file(&image).unwrap();
     pair.separate();
     Record::written(&pair.a, 0..10);
-    assert!(warns(), "in a cut");
+    assert_refused("not mirroring");
     pair.b.stop();
-    assert!(warns(), "stopped");
+    assert_refused("is stopped");
     pair.b.start();
     wait_for_problem(&pair.b, "was down");
     // It is answered once the node has stopped looking for its peer.
     pair.b.client().read(0, 512).unwrap();
-    assert!(warns(), "after it was down");
+    assert_refused("not mirroring");
 }
 
 #[test]
@@ -370,7 +370,8 @@ fn a_stopped_node_that_has_lost_its_memo_replaces_no_image() {
         if is_damaged { fs::write(memo, "damaged") } else { fs::remove_file(memo) }.unwrap();
         assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "lost its memo");
         let fresh = pair.scratch().join("fresh.img");
-        assert_mentions(&pair.a.run("export", &[text(&fresh)]).stderr, "lost its memo");
+        assert_mentions(&pair.a.run("export", &[text(&fresh)]).refused(), "lost its memo");
+        pair.a.run("export", &[text(&fresh), "--salvage"]).ok();
         record.assert_in_image(&fresh);
 
         pair.a.start();

@@ -165,7 +165,7 @@ fn what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_dis
 }
 
 #[test]
-fn a_cut_off_standbys_snapshot_is_no_backup_and_a_name_that_both_sides_used_means_neither() {
+fn a_cut_off_standbys_snapshot_is_no_backup_and_its_name_means_the_sellers_only_to_a_backup() {
     let pair = small().cuttable().config("access = 'exclusive'").start();
     let (mut record, mut client) = (Record::default(), pair.a.client());
     record.try_write(&mut client, 0..10).unwrap();
@@ -186,7 +186,9 @@ fn a_cut_off_standbys_snapshot_is_no_backup_and_a_name_that_both_sides_used_mean
     for node in pair.nodes() {
         assert_holds(node, "tue~a", &record);
         assert_holds(node, "tue~b", &old);
-        let refusal = shell(&pair, node, "tv export --since tue wed.qcow2").refused();
+        shell(&pair, node, "tv export --snapshot tue tue.img --overwrite").ok();
+        record.assert_in_image(&pair.scratch().join("tue.img"));
+        let refusal = shell(&pair, node, "tv promote tue --yes").refused();
         assert_mentions(&refusal, "two snapshots were called tue");
     }
 }
