@@ -17,5 +17,10 @@ The target is judged when it is replaced, an old daemon by its report, and a yes
 
 ## Test
 
-The scripts for the old daemon and the stale yes can no longer set their cases up, so those two fixes are not shown.
-It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.
+`a_standby_in_a_cut_replaces_no_backup_by_a_snapshot_or_through_an_old_daemon`, in which a relay plays 0.1.0,
+`a_backup_that_is_written_during_an_export_stays` and `a_yes_to_take_the_backups_does_not_outlast_its_outage`.
+
+## Cost
+
+An export fails if its file is written meanwhile. Beside a daemon of 0.1.0, not even the seller replaces a
+backup in a cut.

@@ -17,4 +17,9 @@ The memo keeps the size too, in a new field.
 
 ## Test
 
-It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.
+`a_new_disk_or_server_gives_no_backup_of_the_size_from_before_a_growth`.
+
+## Cost
+
+Up to 10 bytes in the memo of a grown volume. The fix caused [T70](T70-a-foreign-spare-grows-the-volume.md),
+and left [T56](T56-the-old-size-on-a-new-server.md).

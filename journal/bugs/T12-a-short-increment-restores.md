@@ -17,4 +17,9 @@ QEMU needed nothing from the end of the file. The tests restored only whole ones
 
 ## Test
 
-It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.
+`an_increment_that_is_cut_short_does_not_restore`.
+
+## Cost
+
+One more cluster in each increment. Those that 0.2.0 wrote still restore when they are cut short. The fix
+caused [T58](T58-the-old-guard-misses-new-increments.md).

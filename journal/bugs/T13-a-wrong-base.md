@@ -17,4 +17,8 @@ Each file at hand must be whole, and the base of the named snapshot. A raw base 
 
 ## Test
 
-It is run by `testing/open-bugs/fixed.txt`; `make test` has no test of its own for it yet.
+`an_increment_lies_over_no_short_compressed_or_unrelated_base`.
+
+## Cost
+
+A raw base that was piped, copied or committed to is read in full at each export that lies directly over it.

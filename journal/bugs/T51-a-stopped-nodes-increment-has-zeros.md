@@ -17,4 +17,9 @@ It looks the changed blocks up in whole pages.
 
 ## Test
 
-None yet. Two stores that had failed now restore exactly.
+`a_stopped_nodes_increment_has_swept_data_that_the_older_snapshot_had_overwritten`. The earlier tests compared
+no block in the log with one in a page.
+
+## Cost
+
+The pages with changed blocks are read a second time.

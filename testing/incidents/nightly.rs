@@ -305,3 +305,18 @@ fn another_depots_disk_gives_none_of_its_snapshots_as_a_backup() {
     depot.pair.b.stop();
     assert_mentions(&depot.run(export).refused(), "not current");
 }
+
+#[test]
+fn a_yes_to_take_the_backups_does_not_outlast_its_outage() {
+    let depot = Depot::new();
+    let pair = &depot.pair;
+    pair.separate();
+    let accept = format!("twinvol accept {} --backups", text(&pair.b.settings.dir));
+    let meet_and_part = || {
+        pair.rejoin("connected");
+        pair.separate();
+    };
+    let session = on_a_terminal_after(&accept, meet_and_part, "yes\n");
+    assert!(!session.succeeded && session.screens.len() == 2, "{session:?}");
+    depot.run("b export depot.img").refused();
+}
