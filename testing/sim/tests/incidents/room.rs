@@ -541,3 +541,30 @@ fn copies_share_their_blocks_on_a_new_disk_too() {
     pair.separate();
     (0..100).for_each(|block| _ = pair.write(A, block));
 }
+
+/// Open: T62.
+#[test]
+#[should_panic = "it stays full"]
+fn a_trim_on_the_peer_makes_room_on_a_disk_that_is_too_full_to_mirror() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
+    pair.limit_disk(B, Some(150));
+    (0..400).for_each(|block| _ = pair.write(A, block));
+    assert_eq!(pair.status(A).state, State::Separated);
+    let cells = pair.layout().cells();
+    let trim = pair.start_zero(A, 0..cells);
+    pair.wait_for(trim).unwrap();
+    (0..10).for_each(|block| _ = pair.write(A, block));
+    pair.run_for(millis(90_000));
+    assert_eq!(pair.status(A).state, State::Connected, "it stays full");
+}
+
+/// Open: K36.
+#[test]
+#[should_panic = "the sale fails"]
+fn a_diverged_node_sells_from_its_replica_when_its_disk_fails() {
+    let mut pair = split(A, None);
+    pair.write(A, 100);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.break_disk(A);
+    assert!(pair.try_write(A, 101).is_ok(), "the sale fails");
+}
