@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_store::{BLOCK_BYTES, Slice, VersionId};
+use twinvol_store::{BLOCK_BYTES, Slice};
 
 use crate::api::ScrubProgress;
 use crate::out::Out;
@@ -13,8 +13,7 @@ use crate::versions::Versions;
 const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);
 
 pub(crate) struct Scrub {
-    /// `None` for the volume, whichever version that is. It comes first, and then the others.
-    version: Option<VersionId>,
+    /// The volume comes first. All other versions follow in one walk, since they come and go.
     pub(crate) progress: ScrubProgress,
     /// This pass began in an earlier run, so the next follows with no rest.
     is_resumed: bool,
@@ -26,7 +25,7 @@ pub(crate) struct Scrub {
 impl Scrub {
     pub(crate) fn new() -> Scrub {
         let (progress, due) = (ScrubProgress::default(), Some(Duration::ZERO));
-        Scrub { version: None, progress, is_resumed: false, due, pause: Duration::ZERO }
+        Scrub { progress, is_resumed: false, due, pause: Duration::ZERO }
     }
 
     pub(crate) fn resume(&mut self, progress: ScrubProgress) {
@@ -56,19 +55,14 @@ impl Scrub {
         // Small sips do not show in the clients' latency, and large ones save an idle node's
         // wake-ups.
         let blocks = if clients_are_writing { 4 } else { 128 };
-        let (contents, volume) = (versions.contents(), versions.volume());
-        let others = || contents.versions().into_iter().filter(|&it| it != volume);
-        let progress = &mut self.progress;
-        if let (None, Some(finished)) = (self.version, progress.finished_versions.checked_sub(1)) {
-            self.version = others().nth(finished);
-            if self.version.is_none() {
-                (progress.finished_versions, progress.next_block, progress.read_bytes) = (0, 0, 0);
-            }
-        }
-        let slice =
-            versions.map().slice(self.version.unwrap_or(volume), progress.next_block, blocks);
+        let (map, progress) = (versions.map(), &mut self.progress);
+        let is_in_volume = progress.finished_versions == 0;
+        let slice = match is_in_volume {
+            true => map.slice(versions.volume(), progress.next_block, blocks),
+            false => map.slice_beside_volume(progress.next_block, blocks),
+        };
         let Some(Slice { entries, next }) = slice else { return };
-        // A copy that has given blocks up yields no entries for them, and so would give no pause.
+        // A slice may have no entries, and so would give no pause.
         let passed = entries.len().max(if next.is_some() { blocks } else { 0 });
         let bytes = (passed * BLOCK_BYTES) as u64;
         self.pause =
@@ -76,9 +70,8 @@ impl Scrub {
         progress.next_block = next.unwrap_or(0);
         progress.read_bytes += (entries.len() * BLOCK_BYTES) as u64;
         if next.is_none() {
-            self.version = others().find(|&it| Some(it) > self.version);
-            progress.finished_versions += 1;
-            if self.version.is_none() {
+            progress.finished_versions = 1;
+            if !is_in_volume || versions.contents().versions().len() == 1 {
                 let last_pass_unix_seconds = Some(versions.unix_time().as_secs());
                 *progress = ScrubProgress { last_pass_unix_seconds, ..ScrubProgress::default() };
                 if !std::mem::take(&mut self.is_resumed) {

@@ -203,12 +203,12 @@ impl SnapshotList {
         }
     }
 
-    pub(super) fn remove(&mut self, store: &mut Store, id: CopyId) {
-        for gone in self.all.extract_if(.., |it| it.listing.id == id) {
-            notes::remove(store, copy_key(SNAPSHOTS, id));
-            gone.version().into_iter().for_each(|version| store.log(Record::Drop(version)));
-            self.revision += 1;
-        }
+    /// The caller drops its version.
+    pub(super) fn remove(&mut self, store: &mut Store, id: CopyId) -> Option<VersionId> {
+        let gone = self.all.remove(self.all.iter().position(|it| it.listing.id == id)?);
+        notes::remove(store, copy_key(SNAPSHOTS, id));
+        self.revision += 1;
+        gone.version()
     }
 
     pub(super) fn set_released(&mut self, store: &mut Store, mut all: Vec<ReleasedSnapshot>) {

@@ -136,7 +136,9 @@ impl Versions {
 
     fn remove_snapshot(&mut self, id: CopyId, step: SnapshotStep, asker: Option<Asker>) {
         self.record_snapshot(id, step, asker);
-        self.catalogue.snapshots.remove(&mut self.store, id);
+        if let Some(version) = self.catalogue.snapshots.remove(&mut self.store, id) {
+            self.drop_after_fetching(version);
+        }
     }
 
     /// The peer's releases go before those that only this node knows of. So two full lists cannot push
@@ -168,7 +170,9 @@ impl Versions {
         let lost = self.snapshots_where(|it| is_nowhere(it) && !it.is_given_up);
         for id in self.snapshots_where(is_nowhere) {
             lost.contains(&id).then(|| self.record_snapshot(id, SnapshotStep::Lose, None));
-            self.catalogue.snapshots.remove(&mut self.store, id);
+            if let Some(version) = self.catalogue.snapshots.remove(&mut self.store, id) {
+                self.store.log(Record::Drop(version));
+            }
         }
         for listing in theirs.iter().filter(|it| !will_follow.contains(&it.id)) {
             self.list_snapshot(listing.clone());

@@ -13,6 +13,8 @@ pub(super) struct Space {
     pub(super) reserve_bytes: u64,
     /// The instants and snapshots, each with the blocks in which it may hold room. `None`: in any.
     pub(super) frozen: BTreeMap<VersionId, Option<BlockSet>>,
+    /// See [`spares`](super::spares). They are among those.
+    pub(super) spares: Vec<VersionId>,
     /// Whether dropping one of those would help a fetch that waits, and until when that holds.
     pub(super) dropping_helps: (bool, Duration),
     /// A fetch waits until so much is free.

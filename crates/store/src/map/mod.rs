@@ -118,6 +118,15 @@ impl<'a> Map<'a> {
         Some(Slice { entries, next })
     }
 
+    /// The same for all data that other versions have and the volume has not, each once.
+    pub fn slice_beside_volume(self, from: u32, enough: usize) -> Option<Slice> {
+        let next = self.contents.end_of_slice(self.contents.volume(), from, enough);
+        Some(Slice {
+            entries: self.load(from..next.unwrap_or(u32::MAX))?.slots_beside_volume(),
+            next,
+        })
+    }
+
     /// The blocks in which two versions share neither data nor zeros. Neither is an excerpt. Only the
     /// parts in which they may differ are loaded, and [`Contents::reach_of_differences`] bounds those.
     pub fn differences(self, pair: [VersionId; 2], blocks: Range<u32>) -> Option<BlockSet> {

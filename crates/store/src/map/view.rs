@@ -102,6 +102,23 @@ impl View<'_> {
         entries
     }
 
+    pub(super) fn slots_beside_volume(&self) -> Vec<(u32, Entry)> {
+        let (contents, mut entries) = (self.contents, Vec::new());
+        self.walk(|row| {
+            let (first, volumes) = (entries.len(), self.entry_in(row, contents.volume()));
+            let knowing = contents
+                .versions
+                .all()
+                .filter(|&it| !contents.set(Set::Unknown(it)).contains(row.block));
+            for entry in knowing.filter_map(|it| self.entry_in(row, it)) {
+                if Some(entry) != volumes && !entries[first..].contains(&(row.block, entry)) {
+                    entries.push((row.block, entry));
+                }
+            }
+        });
+        entries
+    }
+
     pub(super) fn differences(&self, [a, b]: [VersionId; 2]) -> BlockSet {
         let (now, mut differing) = (self.contents.now(), crate::block_set::Ascending::default());
         self.walk(|row| {

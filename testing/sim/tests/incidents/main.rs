@@ -48,6 +48,7 @@ mod releases;
 mod resync;
 mod reused_numbers;
 mod room;
+mod rot;
 mod service;
 mod short_pauses;
 mod short_turns;

@@ -64,6 +64,17 @@ impl Node {
             );
             problems.report(Problem::BlocksLost, true, &sentence);
         }
+        for snapshot in versions.snapshots().all() {
+            let blocks = snapshot.version().map_or(0, |it| versions.set(Set::Lost(it)).len());
+            if blocks > 0 {
+                let sentence = format!(
+                    "{blocks} block(s) of snapshot {} are damaged here and could not be had from the other \
+                     node so far; check the link and both disks, and if that lasts, release it",
+                    snapshot.listing.name()
+                );
+                problems.report(Problem::CopyUnreadable, true, &sentence);
+            }
+        }
         if session.is_some() && self.memory.peers_holes > 0 {
             let sentence = format!(
                 "the other node cannot read {} block(s), so this disk alone may have them; keep this disk \

@@ -1,0 +1,85 @@
+//! A bit that has flipped on one disk, unread, while snapshots come and go.
+
+use twinvol_mirror::{Command, Notice, State};
+use twinvol_sim::Side::{A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::snapshots::take;
+use crate::{filled_pair, filled_with, millis, noticed};
+
+#[test]
+fn the_scrub_reads_the_volume_and_a_kept_snapshot_although_others_come_and_go() {
+    let mut setup = Setup::new(1, Layout::dense(600));
+    setup.config.scrub_bytes_per_second = 256 << 10;
+    let mut pair = filled_with(setup);
+    take(&mut pair, A, "kept");
+    pair.write(A, 590);
+    let mut last = take(&mut pair, A, "night");
+    for night in 0..95 {
+        pair.run_for(millis(2000));
+        let older = std::mem::replace(&mut last, take(&mut pair, A, &format!("night{night}")));
+        pair.command(A, Command::Release(older)).unwrap();
+        if night == 45 {
+            pair.until(|world| world.damage_block(A, 590, true));
+        }
+    }
+    assert!(noticed(&mut pair, |it| *it == Notice::Damaged { block: 590, repaired: true }));
+    assert_eq!(pair.status(A).counters.repaired_blocks_total, 2);
+}
+
+/// With the write that block 5 has.
+fn rotten_on_a(seed: u64) -> (Pair, twinvol_sim::WriteId) {
+    let mut pair = filled_pair(seed);
+    let sale = pair.write(A, 5);
+    pair.run_for(millis(3000));
+    pair.until(|world| world.damage_block(A, 5, true));
+    (pair, sale)
+}
+
+#[test]
+fn a_switch_keeps_the_only_sound_block_of_a_snapshot_that_is_yet_to_come() {
+    for seed in 0..4 {
+        let (mut pair, sale) = rotten_on_a(seed);
+        pair.separate();
+        let night = take(&mut pair, A, "night");
+        pair.write(A, 5);
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(3000));
+        assert_eq!([A, B].map(|side| pair.read_copy(side, night, 5)), [sale; 2]);
+        pair.check_no_leaks();
+    }
+}
+
+#[test]
+fn a_promoted_snapshot_that_is_released_still_repairs_the_volume() {
+    for restarts in [false, true] {
+        let (mut pair, sale) = rotten_on_a(0);
+        let id = take(&mut pair, A, "night");
+        pair.write(A, 5);
+        pair.limit_resync(Some(0));
+        pair.command(A, Command::Promote { copy: id, force: false }).unwrap();
+        pair.until(|world| world.both_are(State::Diverged));
+        pair.command(A, Command::Release(id)).unwrap();
+        pair.run_for(millis(1000));
+        if restarts {
+            pair.power_cycle(B);
+        }
+        pair.limit_resync(None);
+        pair.until(|world| world.both_are(State::Diverged));
+        pair.resolve(A, false).unwrap();
+        pair.heal_until(State::Connected);
+        assert_eq!([A, B].map(|side| pair.read(side, 5)), [sale; 2]);
+        pair.settle();
+        pair.check_no_leaks();
+    }
+}
+
+#[test]
+fn health_names_a_snapshot_that_has_lost_a_block() {
+    let (mut pair, _) = rotten_on_a(0);
+    pair.separate();
+    let night = take(&mut pair, A, "night");
+    pair.write(A, 5);
+    pair.try_read(A, twinvol_mirror::Export::Copy(night), 5).unwrap_err();
+    assert!(format!("{:?}", pair.status(A)).contains("1 block(s) of snapshot night"));
+}
