@@ -15,11 +15,13 @@ After three failed reads of a piece of 16 blocks, `sweep/output.rs` wrote zeros 
 
 `Rule::FailedReadSaysNothing`. Each block is checked against its checksum, and only those that fail are read again. One that stays bad is not moved. The visit ends all the same, and its commit notes where the data still is (`unmoved.rs`). That slot or zone is withheld, also after a restart. Reads try both places, the store reads it again at growing intervals, and the node asks its peer or reports the block at once. No time limit gives it up.
 
-At most 2,048 blocks are kept so. Beyond that the sweep waits, as for a disk that reads nothing. Only blocks for which the disk then returns wrong bytes for a minute on end are reported and not kept.
+Beyond 1 GiB of such blocks the disk is failed, and nothing is freed.
 
 ## What else was tried
 
 Dropping the visit, as a crash would, and making it again. The block's whole segment then stays unswept. Giving up after 1.5 s was too soon, and five of ten random simulations still failed with "has leaked blocks". Giving up only when writes wait leaked more often, and once never settled. Leaving one row out of a merge was not built: its older changes cannot be applied to a page of a later age.
+
+The first fix kept 2,048 blocks, made a visit wait beyond that, and gave up wrong bytes after a minute. An independent test showed a deadlock: repairs wait for the visit, so `verify` called 4,096 blocks repaired and none was written. It also lost sales to 130 s of wrong bytes. Now no visit waits, and `verify` answers only once its repairs are durable (`what_verify_has_repaired_outlasts_a_power_loss`).
 
 ## Tests
 

@@ -21,8 +21,8 @@ use crate::{NoteKey, ReadId, Record, format};
 
 /// The store's own kind of note.
 pub(crate) const NOTES: u8 = u8::MAX;
-/// 8 MiB. More are no bad sectors, but a disk that is failing. Their notes take 50 KiB.
-pub(crate) const MOST_UNMOVED: usize = 2048;
+/// 1 GiB. More are no bad sectors, so the store fails. No visit may wait for repairs, since those wait for it.
+pub(crate) const MOST_UNMOVED: usize = 1 << 18;
 /// The pause between two passes doubles up to this, since each read of a bad sector may stall its disk.
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 const READ_AT_ONCE: usize = 16;

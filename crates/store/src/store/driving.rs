@@ -15,6 +15,7 @@ use crate::space::needs;
 use crate::sweep::MOST_VISITS;
 use crate::sweep::parts::Parts;
 use crate::sweep::visit::Ended;
+use crate::unmoved::MOST_UNMOVED;
 
 impl Store {
     /// Takes the outcome of an operation that [`Self::poll`] returned.
@@ -71,7 +72,7 @@ impl Store {
                 self.sweep.segments_read(now, id, &found, (contents, &mut self.cache), io)?
             }
             Reader::Move(id, piece) => {
-                self.sweep.data_read(now, (id, piece), found, (contents, &self.unmoved), io)?
+                self.sweep.data_read(now, (id, piece), found, contents, io)?
             }
         }
         Ok(())
@@ -239,16 +240,18 @@ impl Store {
         if !self.contents.can_take(&swept.segments) {
             return Err(DiskError::Io("the store's map is damaged".into()));
         }
+        if !unread.is_empty() && self.unmoved.len() >= MOST_UNMOVED {
+            return Err(DiskError::Io("too much of the store cannot be read".into()));
+        }
         self.flaws.mended_metadata += self.cache.replace(&old, &swept.segments, &bodies);
         let freed = swept.freed.clone();
         self.change(&Change::Swept(Box::new(swept)));
         self.space.retire(freed, self.commits.logged, self.reads.next);
-        self.unmoved.untold.extend(unread.rotten.iter().map(|it| (it.block, it.checksum)));
-        for it in &unread.kept {
+        for it in &unread {
             let note = self.unmoved.add((it.block, it.checksum), it.from, &self.contents);
             self.change(&Change::Owners(note));
         }
-        if !unread.kept.is_empty() {
+        if !unread.is_empty() {
             self.space.withhold(self.contents.unmoved_units());
         }
         Ok(())

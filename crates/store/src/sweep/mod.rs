@@ -41,7 +41,6 @@ use super::io::{Io, Reader, VisitId};
 use super::log::commit::Commits;
 use super::map::cache::Cache;
 use super::rules::Rule;
-use super::unmoved::{MOST_UNMOVED, Unmoved};
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BlockSet, ReadId};
 
@@ -481,12 +480,10 @@ impl Sweep {
         now: Duration,
         piece: (VisitId, usize),
         found: Vec<Outcome>,
-        (contents, unmoved): (&Contents, &Unmoved),
+        contents: &Contents,
         io: &mut Io,
     ) -> Result<(), DiskError> {
-        let kept = unmoved.len() + self.outputs().map(|it| it.unread.kept.len()).sum::<usize>();
-        let output = self.visit(piece.0).output_mut();
-        let moved = output.gathered(now, piece, found, kept < MOST_UNMOVED, io);
+        let moved = self.visit(piece.0).output_mut().gathered(now, piece, found, io);
         moved
             .map(|it| self.pace.moved(it, contents.recent.counts.puts))
             .or_else(|it| self.bear_with(now, it))

@@ -12,7 +12,6 @@ use super::merge::Move;
 use crate::disk::{DiskError, File, Op, Outcome};
 use crate::entry::{Address, SUPERBLOCKS, Units};
 use crate::format::{self, SUPERBLOCK_SEED};
-use crate::io::retries::READ_PATIENCE;
 use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
 use crate::store::LOST;
@@ -39,17 +38,10 @@ struct Piece {
     reads: usize,
 }
 
-/// The moves that were not made. The new pages name their slots, which lack the data.
-#[derive(Default)]
-pub(crate) struct Unread {
-    pub(crate) kept: Vec<Move>,
-    /// Too many are kept already, and the disk has steadily returned other bytes for these.
-    pub(crate) rotten: Vec<Move>,
-}
-
 #[derive(Default)]
 pub(super) struct Output {
-    pub(super) unread: Unread,
+    /// The moves that were not made. The new pages name their slots, which lack the data.
+    pub(super) unread: Vec<Move>,
     moves: Vec<Move>,
     pieces: Vec<Piece>,
     files: Vec<File>,
@@ -94,7 +86,7 @@ impl Output {
 
     fn begin_at(&mut self, time: Duration) {
         self.pieces.iter_mut().for_each(|it| it.unread.clear());
-        self.unread = Unread::default();
+        self.unread.clear();
         self.waiting = (0..self.pieces.len()).map(|index| (time, index)).collect();
         (self.refused_syncs, self.is_syncing) = (None, false);
     }
@@ -155,14 +147,13 @@ impl Output {
         self.running == 0
     }
 
-    /// Returns how many blocks are now on their way. The error is that of a disk that is failing,
+    /// Returns how many blocks are now on their way. The error is that of a disk that reads nothing,
     /// and which will be tried again.
     pub(super) fn gathered(
         &mut self,
         now: Duration,
         (id, index): (VisitId, usize),
         mut found: Vec<Outcome>,
-        may_keep: bool,
         io: &mut Io,
     ) -> Result<usize, DiskError> {
         let piece = &mut self.pieces[index];
@@ -186,17 +177,9 @@ impl Output {
         }
         let is_in_vain = read.is_empty() && !again.is_empty();
         piece.attempts = if is_in_vain && control.is_ok() { piece.attempts + 1 } else { 0 };
-        let mut error = control.err().filter(|_| is_in_vain);
+        let error = control.err().filter(|_| is_in_vain);
         if piece.attempts >= READ_ATTEMPTS {
-            let failed = found.into_iter().find_map(Result::err);
-            if may_keep {
-                self.unread.kept.append(&mut piece.unread);
-            } else if failed.is_none() && RETRY_AFTER * piece.attempts > READ_PATIENCE {
-                self.unread.rotten.append(&mut piece.unread);
-            } else {
-                piece.attempts = if failed.is_some() { READ_ATTEMPTS } else { piece.attempts };
-                error = failed.or_else(|| Some(wrong_bytes()));
-            }
+            self.unread.append(&mut piece.unread);
         }
         if !piece.unread.is_empty() {
             let pause = if error.is_some() { RETRY_AFTER } else { BETWEEN_ATTEMPTS };
@@ -211,14 +194,10 @@ fn is_right(it: &Move, data: &[u8]) -> bool {
     checksum(it.block, data) == it.checksum || data == LOST
 }
 
-fn wrong_bytes() -> DiskError {
-    DiskError::Io("the disk returns wrong bytes".into())
-}
-
 fn any_superblock(found: Vec<Outcome>) -> Result<(), DiskError> {
     let check = |it: Outcome| match format::unframe::<u32>(SUPERBLOCK_SEED, &it?) {
         Some(_) => Ok(()),
-        None => Err(wrong_bytes()),
+        None => Err(DiskError::Io("the disk returns wrong bytes".into())),
     };
     found.into_iter().map(check).reduce(Result::or).expect("there are two")
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::merge::{Merger, SLOTS_AT_HAND};
-use super::output::{Output, Unread};
+use super::merge::{Merger, Move, SLOTS_AT_HAND};
+use super::output::Output;
 use crate::ReadId;
 use crate::contents::Contents;
 use crate::contents::bucket::Moment;
@@ -45,7 +45,7 @@ pub(crate) struct Ended {
     pub(crate) old: Vec<Arc<Segment>>,
     /// Of the new pages.
     pub(crate) bodies: Vec<Vec<u8>>,
-    pub(crate) unread: Unread,
+    pub(crate) unread: Vec<Move>,
 }
 
 pub(super) struct Visit {
@@ -270,7 +270,7 @@ impl Visit {
         let output = Output::new(std::mem::take(&mut self.merger.moves), cells, &self.deposited());
         let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
         let old = self.old.drain(..).map(|it| it.0).collect();
-        let ended = Ended { swept, old, bodies, unread: Unread::default() };
+        let ended = Ended { swept, old, bodies, unread: Vec::new() };
         self.stage = Stage::Writing(Box::new((output, ended)));
     }
 

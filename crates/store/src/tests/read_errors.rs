@@ -8,7 +8,7 @@ use super::rig::{Rig, data, value_in};
 use crate::disk::File;
 use crate::entry::{Address, Source};
 use crate::rules::{BROKEN, Rule};
-use crate::unmoved::{LONGEST_PAUSE, MOST_UNMOVED};
+use crate::unmoved::LONGEST_PAUSE;
 use crate::{Record, Tuning};
 
 const BLOCKS: u32 = 40;
@@ -131,24 +131,41 @@ fn an_overwrite_frees_the_place_of_unmoved_data() {
 }
 
 #[test]
-fn beyond_what_can_be_kept_the_sweep_waits_for_unreadable_data_and_reports_rotten_data() {
-    let blocks = u32::try_from(MOST_UNMOVED).unwrap() + 200;
-    for is_rotten in [false, true] {
-        let mut rig = Rig::new(blocks, Tuning::default());
-        rig.write((0..blocks).map(|it| (it, 2)));
-        for block in 0..blocks {
-            match address_of(&mut rig, block) {
-                address if is_rotten => rig.disk.flip(address, &mut rig.rng),
-                address => _ = rig.disk.unreadable.insert(address),
+fn thousands_of_bad_blocks_in_one_visit_are_reported_and_can_be_repaired_or_come_back() {
+    const MANY: u32 = 3000;
+    for has_wrong_bytes in [false, true] {
+        let mut rig = Rig::new(MANY, Tuning::default());
+        (0..MANY).step_by(1000).for_each(|at| rig.write((at..at + 1000).map(|it| (it, 2))));
+        let addresses = Vec::from_iter((0..MANY).map(|it| address_of(&mut rig, it)));
+        let set_all = |rig: &mut Rig, addresses: &[Address], value| {
+            for &it in addresses {
+                rig.disk.complete(&crate::io::write_durably(it, vec![data(value)]), 0).unwrap();
             }
+        };
+        match has_wrong_bytes {
+            true => set_all(&mut rig, &addresses, 0),
+            false => rig.disk.unreadable.extend(&addresses),
         }
-        (0..200).for_each(|_| _ = rig.pass(SECOND));
-        rig.disk.unreadable.clear();
+        (0..3000).for_each(|_| _ = rig.pass(SECOND / 10));
+        // A visit may have read a few before.
+        let bad = rig.read(0..MANY).iter().filter(|it| it.1.is_none()).count();
+        assert!(bad > 2500);
+        let mut told = Vec::new();
+        rig.wait_for(|store| {
+            told.extend(store.take_unread(usize::MAX));
+            (told.len() == bad).then_some(())
+        });
+        for (block, entry) in told.into_iter().filter(|it| it.0 >= MANY - 100) {
+            rig.store.repair(block, entry.checksum, data(2)).unwrap();
+        }
         rig.pass(SECOND);
-        assert_eq!(rig.store.contents.recent.counts.puts, 0);
-        let value = (!is_rotten).then_some(2);
-        assert_eq!(rig.read(0..blocks), Vec::from_iter((0..blocks).map(|it| (it, value))));
-        assert!(!is_rotten || rig.store.take_unread(usize::MAX).len() == blocks as usize);
+        assert!(rig.read(MANY - 100..MANY).iter().all(|it| it.1 == Some(2)));
+        let kept = rig.store.contents.unmoved_units();
+        let zone_blocks = rig.tuning.paging.geometry.zone_blocks;
+        let is_kept = |it: &Address| kept[it.file].contains(it.block / zone_blocks);
+        set_all(&mut rig, &Vec::from_iter(addresses.into_iter().filter(is_kept)), 2);
+        rig.restart();
+        assert!(rig.read(0..MANY).into_iter().eq((0..MANY).map(|it| (it, Some(2)))));
     }
 }
 

@@ -75,6 +75,16 @@ fn a_promoted_snapshot_that_is_released_still_repairs_the_volume() {
 }
 
 #[test]
+fn what_verify_has_repaired_outlasts_a_power_loss() {
+    let (mut pair, sale) = rotten_on_a(0);
+    pair.command(A, Command::Verify(0..u32::MAX)).unwrap();
+    pair.cut_link();
+    pair.power_cycle(A);
+    pair.until(|world| world.state(A) == Some(State::Separated));
+    assert_eq!(pair.read(A, 5), sale);
+}
+
+#[test]
 fn health_names_a_snapshot_that_has_lost_a_block() {
     let (mut pair, _) = rotten_on_a(0);
     pair.separate();
