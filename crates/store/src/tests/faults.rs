@@ -14,7 +14,7 @@ use crate::disk::{File, OpId};
 use crate::entry::{Address, Source};
 use crate::log::layout::HEAD_BLOCKS;
 use crate::rules::{BROKEN, Rule};
-use crate::unmoved::LONGEST_PAUSE;
+use crate::unmoved::{LONGEST_PAUSE, NOTES};
 use crate::{Recovered, Ticket, Tuning};
 
 /// From this seed on, the owner makes deposits too.
@@ -247,11 +247,15 @@ impl World {
         for version in model.contents.versions() {
             for (block, entry) in model.contents.entries(version, ALL_BLOCKS) {
                 if !rig.store.contents.left_at((block, entry.checksum)).is_empty() {
+                    assert!(model.was_ever_damaged(value_of(entry)), "sound data was not moved");
                     rig.store.repair(block, entry.checksum, data(value_of(entry)));
                 }
             }
         }
-        rig.pass(LONGEST_PAUSE);
+        rig.pass(Duration::from_secs(2));
+        if rig.store.contents.notes(NOTES).next().is_some() {
+            rig.pass(LONGEST_PAUSE);
+        }
         rig.pass(2 * rig.tuning.paging.scrub_lap);
         let contents = rig.store.contents();
         assert!(rig.store.is_at_rest() && !rig.store.is_short_of_space());

@@ -62,6 +62,10 @@ impl Model {
         entries.map(|(_, entry)| value_of(entry)).collect()
     }
 
+    pub(super) fn was_ever_damaged(&self, value: u32) -> bool {
+        self.damaged.contains_key(&value)
+    }
+
     /// For a read that began after so many events.
     fn may_be_damaged(&self, value: u32, began: usize) -> bool {
         let Some(&damaged) = self.damaged.get(&value) else { return false };
