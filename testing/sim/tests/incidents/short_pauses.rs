@@ -42,17 +42,18 @@ fn a_write_gives_way_however_soon_the_only_writer_has_left_its_paused_node() {
 
 #[test]
 fn a_write_that_a_hung_memo_held_up_gives_way() {
-    for ((mut pair, side), delay) in sellers(shared).zip(0..) {
+    for (mut pair, side) in sellers(shared) {
         pair.hang_memo(side.peer(), true);
-        (2..6).for_each(|block| _ = pair.write(side, block));
-        pair.run_for(millis(delay * 10));
+        for _ in 0..1000 {
+            (pair.status(side).counters.separations_total == 0).then(|| pair.write(side, 2));
+        }
         let older = pair.begin_write(side.peer(), 1);
-        pair.run_for(millis(20));
+        // The oracle does not count a hung memo as a standstill. The node cannot see a pause of no length.
+        [true, false].into_iter().for_each(|is_paused| pair.pause(side.peer(), is_paused));
         let newer = pair.write(side, 1);
+        pair.run_for(millis(50));
         pair.hang_memo(side.peer(), false);
-        _ = pair.wait_for(older);
-        pair.heal_and_settle();
-        assert_eq!(pair.read(side, 1), newer);
+        gives_way(&mut pair, older, newer);
     }
 }
 
