@@ -28,7 +28,7 @@ The short limit for every stall of a disk failed writes without need in 7 of the
 
 ## Test
 
-`short_pauses.rs` in the simulator.
+`short_pauses.rs` in the simulator. Its oracle takes a refusal behind a hung memo for needless, so a random schedule may report one.
 
 ## Cost
 
