@@ -108,7 +108,10 @@ pub(super) fn read(
         tail.mends.extend(zeros(1).map(|block| Mend { file, offset, block, is_damage: true }));
     }
     if !tail.mends.is_empty() {
-        gather_now(reader.disk, SUPERBLOCKS.into()).into_iter().reduce(Result::or).transpose()?;
+        let read = || {
+            gather_now(reader.disk, SUPERBLOCKS.into()).into_iter().reduce(Result::or).transpose()
+        };
+        reread(read, Result::is_ok)?;
     }
     Ok(tail)
 }
