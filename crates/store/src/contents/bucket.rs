@@ -19,7 +19,7 @@ pub(crate) struct Put {
     #[serde(with = "postcard::fixint::le")]
     at: u32,
     #[serde(with = "postcard::fixint::le")]
-    checksum: u32,
+    pub(super) checksum: u32,
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "only the low bits are kept")]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::bucket::{Bucket, Put, Run, Step};
 use super::zones::Zones;
 use crate::VersionId;
-use crate::entry::overlap;
+use crate::entry::{Address, Name, overlap};
 
 pub(crate) const ALL_BLOCKS: Range<u32> = 0..u32::MAX;
 
@@ -214,6 +214,14 @@ impl Recent {
             let blocks = run[0].start..run[run.len() - 1].end;
             self.insert([Bucket { blocks, steps: Vec::new() }]);
         }
+    }
+
+    /// False once a write or a trim has displaced it, after which its zone may be used again.
+    pub(crate) fn has_put_at(&self, (block, checksum): Name, address: Address) -> bool {
+        let mut puts = self.steps(block..block + 1).flat_map(|(step, part)| step.puts_in(&part));
+        puts.any(|it| {
+            it.checksum == checksum && self.zones.address(it.position(self.latest)) == Some(address)
+        })
     }
 
     pub(crate) fn has_puts_before(&self, cut: u64, blocks: Range<u32>) -> bool {

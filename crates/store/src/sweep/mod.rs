@@ -483,7 +483,8 @@ impl Sweep {
         contents: &Contents,
         io: &mut Io,
     ) -> Result<(), DiskError> {
-        let moved = self.visit(piece.0).output_mut().gathered(now, piece, found, io);
+        let moved =
+            self.visit(piece.0).output_mut().gathered(now, piece, found, &contents.recent, io);
         moved
             .map(|it| self.pace.moved(it, contents.recent.counts.puts))
             .or_else(|it| self.bear_with(now, it))

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::merge::Move;
+use crate::contents::recent::Recent;
 use crate::disk::{DiskError, File, Op, Outcome};
 use crate::entry::{Address, SUPERBLOCKS, Units};
 use crate::format::{self, SUPERBLOCK_SEED};
@@ -154,6 +155,7 @@ impl Output {
         now: Duration,
         (id, index): (VisitId, usize),
         mut found: Vec<Outcome>,
+        recent: &Recent,
         io: &mut Io,
     ) -> Result<usize, DiskError> {
         let piece = &mut self.pieces[index];
@@ -169,13 +171,17 @@ impl Output {
             let data = data.clone().ok().filter(|data| is_right(it, data));
             match data.or_else(|| zeros(Rule::FailedReadSaysNothing.is_broken().into()).next()) {
                 Some(data) => read.push((it.to, data)),
+                // What has displaced it is logged before this visit is.
+                None if it.from.file == File::Log
+                    && !recent.has_put_at((it.block, it.checksum), it.from) => {}
                 None => piece.unread.push(*it),
             }
         }
         for run in read.chunk_by(|a, b| a.0.precedes(b.0)) {
             self.running += write(run[0].0, run.iter().map(|it| it.1.clone()).collect(), id, io);
         }
-        let is_in_vain = read.is_empty() && !again.is_empty();
+        let done = moves.len() - piece.unread.len();
+        let is_in_vain = done == 0 && !again.is_empty();
         piece.attempts = if is_in_vain && control.is_ok() { piece.attempts + 1 } else { 0 };
         let error = control.err().filter(|_| is_in_vain);
         if piece.attempts >= READ_ATTEMPTS {
@@ -185,7 +191,7 @@ impl Output {
             let pause = if error.is_some() { RETRY_AFTER } else { BETWEEN_ATTEMPTS };
             self.waiting.push_back((now + pause, index));
         }
-        error.map_or(Ok(read.len()), Err)
+        error.map_or(Ok(done), Err)
     }
 }
 

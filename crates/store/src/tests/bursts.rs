@@ -73,3 +73,28 @@ fn a_log_that_cannot_grow_slows_sales_but_does_not_stop_them() {
     let sales = sales_after_a_burst(&mut store_with_log_of(20_000), BURST_TICKS);
     assert!(longest_stop(&sales) <= 10, "none for {} ticks", longest_stop(&sales));
 }
+
+/// T73. The zones that a visit has yet to read are freed by the overwrites, and used again.
+#[test]
+fn data_that_is_overwritten_under_a_visit_is_not_taken_for_damaged() {
+    let mut rig = store_with_log_of(1 << 24);
+    let mut value = 0;
+    for _ in 0..200 {
+        rig.tick_on_slow_disk(TICK, 0, |rig| {
+            if rig.store.room(1) == Room::Yes {
+                value += 1;
+                rig.store.write(
+                    rig.store.contents().volume(),
+                    value % 100,
+                    data(value),
+                    Mark::Common,
+                );
+            }
+        });
+    }
+    for _ in 0..200 {
+        tick(&mut rig, 0);
+        assert_eq!(rig.store.contents.notes(crate::unmoved::NOTES).count(), 0);
+    }
+    assert!(rig.store.sweep.visits_made > 0);
+}
