@@ -13,5 +13,6 @@ A write that has been made alone fails with its disk, since it may or may not be
 
 - **Fixed:** a follower's disk had failed already. Its writes had only been forwarded, so nothing had shown that. With half of its patience left, a follower now makes a commit, and leaves only once that is durable.
   The story `the-only-writer-leaves-as-its-disk-fails` no longer fails. Without the wait for that commit, it still did with 1 seed of 64.
+- **Fixed:** a leader's disk broke after its write was durable, and before it left (seed 11000000000066 `--switches`). It now makes that commit too.
 - **Open:** the disk works until the node has left, and refuses the first lone write. The story `the-only-writer-leaves-as-its-disk-fills` lists that as known.
   To send that write through the peer, the node would have to disown a generation that its disk may hold. That was not built.
