@@ -15,7 +15,7 @@ A unit that systemd was restarting never counted as failed. Any request hid `NOT
 
 Restarts that go on for 30 s are a failure, unless the unit is seen to end well. Counting each restart would stop a database for one crash of a helper.
 
-A request hides the alarm for 30 s after the service was last seen to run. From then on a new command replaces it. A stop or a move calls off a start that is 20 s old. A start has no limit of its own, since a database's recovery that is ended begins again.
+A request hides the alarm for 30 s after the service was last seen to run. It never ends an alarm that has been raised, as it did in seed 1000002004032. Once the alarm is raised, a new command replaces it. A stop or a move calls off a start that is 20 s old. A start has no limit of its own, since a database's recovery that is ended begins again.
 
 ## Test
 

@@ -39,7 +39,7 @@ pub struct Service {
     pub(super) before_start: Record,
     /// Time served apart that the record does not have yet.
     pub(super) uncounted: Duration,
-    /// When either node was last seen to serve, or was not to.
+    /// When either node was last seen to serve, or was not to. `None` once it has been down unasked.
     pub(super) well_at: Option<Duration>,
     /// When the two were last not both seen to be up.
     pub(super) sole_at: Duration,

@@ -222,6 +222,8 @@ impl Service {
         let is_seen = self.theirs.is_some() || self.stage() == Stage::Running;
         if (is_seen && self.is_served()) || self.record.is_stopped() {
             self.well_at = Some(self.now);
+        } else if self.request().is_none() {
+            self.well_at = None;
         }
         if ![self.stage(), self.peers_stage()].contains(&Stage::Running) {
             self.failures.down_at = self.now;

@@ -601,3 +601,14 @@ fn a_move_fails_once_its_target_cannot_start_any_more() {
     depot.until(|it| it.sellers() == [A]);
     assert_nothing_starts(&mut depot, 60);
 }
+
+#[test]
+fn a_request_does_not_end_an_alarm_that_has_been_raised() {
+    let mut depot = depot();
+    depot.lose_power(A);
+    depot.run_for(5);
+    depot.ailments[B].start_hangs = true;
+    depot.begin_asking(B, Ask::Start { force: true });
+    depot.run_for(5);
+    assert_eq!(depot.problems(B), [Problem::NotServing]);
+}
