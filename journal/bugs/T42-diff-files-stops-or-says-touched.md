@@ -36,3 +36,7 @@ fail.
 ## Cost
 
 8 bytes for each file. Until the nodes meet, a file that was only given a new date is called `written`.
+
+A later test found that a file which one side only gave a new date is called `written` if the other wrote into
+a hole of it. The two versions are then the same as if the first had punched that hole, and the other had
+written in place. `written` was kept, since `touched` would hide that change.

@@ -63,7 +63,8 @@ impl Depot {
 
     /// It tries the standby first.
     fn night(&self, day: &str, before: &str) -> Output {
-        let job = recipe("--since mon").replace(" --backing mon.img", "");
+        let job = recipe("--since mon").replace(" --backing mon.img", "")
+            + "\nsudo twinvol release depot mon --yes";
         let job = job.replace("tue", day).replace("mon", before);
         Some(self.run(&job))
             .filter(Output::succeeded)
@@ -93,10 +94,9 @@ fn each_recipe_gives_the_volume() {
     depot.assert_gives_volume(recipe("nbdcopy"));
     depot.run(recipe("mon.img.zst")).ok();
     depot.sell(&mut depot.pair.a.client());
-    let (export, release) = recipe("--since mon").rsplit_once('\n').unwrap();
-    depot.run(export).ok();
+    depot.run(recipe("--since mon")).ok();
     assert_mentions(&depot.run(recipe("nbdinfo")).ok(), "81920");
-    depot.assert_gives_volume(&[recipe("qemu-img convert"), recipe("cmp"), release].join("\n"));
+    depot.assert_gives_volume(&[recipe("qemu-img convert"), recipe("cmp")].join("\n"));
     depot.assert_gives_volume("qemu-img commit tue.qcow2; cp mon.img depot.img");
 
     depot.pair.separate();
@@ -262,9 +262,13 @@ fn a_new_disk_or_server_gives_no_backup_of_the_size_from_before_a_growth() {
 #[test]
 fn a_stopped_nodes_increment_has_swept_data_that_the_older_snapshot_had_overwritten() {
     let depot = Depot::new();
-    sweep(&depot.pair.a);
+    // Until a start no longer finds the first sales in the log.
+    let burst =
+        format!("qemu-img bench -w -f raw -o 8M -c 2000 --pattern 5 '{}'", depot.pair.a.uri());
+    wait_for_clients(&depot.pair.a, &[]);
+    (0..60).for_each(|_| drop(depot.run(&burst).ok()));
     depot.run("a snapshot sun").ok();
-    Record::written(&depot.pair.a, 0..5);
+    tool("qemu-io", &["-f", "raw", "-c", "write 0 16k", &depot.pair.a.uri().to_string()]);
     depot.run(MONDAY).ok();
     depot.pair.b.stop();
     wait_for_clients(&depot.pair.a, &[]);
@@ -319,4 +323,14 @@ fn a_yes_to_take_the_backups_does_not_outlast_its_outage() {
     let session = on_a_terminal_after(&accept, meet_and_part, "yes\n");
     assert!(!session.succeeded && session.screens.len() == 2, "{session:?}");
     depot.run("b export depot.img").refused();
+}
+
+#[test]
+fn the_manuals_check_fails_on_a_chain_that_a_pipe_has_spoilt() {
+    let mut depot = Depot::new();
+    depot.run(&[MONDAY, recipe("--since mon")].join("\n")).ok();
+    depot.sell(&mut depot.pair.a.client());
+    depot.run("a export - | cat >mon.img; qemu-img convert -O raw tue.qcow2 depot.img").ok();
+    assert!(!depot.run(recipe("cmp")).succeeded());
+    assert_mentions(&depot.run("a snapshots").ok(), "mon");
 }

@@ -215,3 +215,20 @@ fn a_change_among_hundreds_of_operators_is_logged_briefly_and_the_log_verifies()
     assert_eq!(["old", "new"].map(|it| entry[it].to_string().contains(&key(200))), [true, false]);
     assert!(entry.to_string().len() < 4096);
 }
+
+#[test]
+fn the_fleet_refuses_a_nodes_old_key_once_it_has_seen_the_new() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let path = pair.a.settings.dir.join("key");
+    let old = fs::read(&path).unwrap();
+    pair.b.trust(pair.a.run("rotate-key", &[]).ok().trim());
+    pair.a.run("rotate-key", &["--finish"]).ok();
+    fleet.run(&["status"]).ok();
+    pair.a.stop();
+    fs::write(path, old).unwrap();
+    pair.a.start();
+    let (code, status) = fleet.json(&["status"]);
+    assert_eq!(code, 1);
+    assert_mentions(&status.to_string(), "not the inventory's");
+}

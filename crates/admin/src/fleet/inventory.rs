@@ -27,8 +27,10 @@ pub type Inventory = BTreeMap<String, Vec<Entry>>;
 pub fn read(path: &Path) -> Result<Inventory> {
     let shown = path.display();
     let advice = format!("pass --inventory, or make that file: {REMEDY}");
-    let inventory = parse(&text::read_lossy(path).map_err(|it| text::explain(it, path, &advice))?);
+    let mut inventory =
+        parse(&text::read_lossy(path).map_err(|it| text::explain(it, path, &advice))?);
     ensure!(!inventory.is_empty(), "{shown} lists no nodes; {REMEDY}");
+    super::later_keys::apply(path, &mut inventory)?;
     Ok(inventory)
 }
 

@@ -12,6 +12,7 @@ mod ask;
 pub mod condition;
 pub mod inventory;
 pub mod key_file;
+pub mod later_keys;
 pub mod site;
 pub mod steps;
 pub mod survey;

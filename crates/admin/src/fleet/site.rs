@@ -8,8 +8,8 @@ use anyhow::Result;
 use twinvol_host::directory::keys::SecretKey;
 
 use super::ask::ask_all;
-use super::inventory;
 use super::survey::{Pair, survey};
+use super::{inventory, later_keys};
 use crate::control::{Query, Response};
 use crate::http::page;
 use crate::http::recent::Recent;
@@ -39,7 +39,7 @@ impl Site {
         }
         let mut inventory = inventory::read(&self.inventory)?;
         if path == "/" {
-            let pairs = self.fleet.get((), || survey(inventory, &self.key, self.timeout));
+            let pairs = self.fleet.get((), || self.survey(inventory));
             return Ok(page::fleet(&pairs));
         }
         let name = path.strip_prefix(page::PAIR_PATH).unwrap_or_default();
@@ -47,11 +47,17 @@ impl Site {
             return Ok(Reply::not_found("the inventory has no such pair; try /"));
         };
         let (pair, diffs) = &*self.pairs.get(name.to_owned(), || {
-            let pair = survey([lines].into(), &self.key, self.timeout).remove(0);
+            let pair = self.survey([lines].into()).remove(0);
             let diffs = self.diffs(&pair);
             (pair, diffs)
         });
         Ok(page::pair(pair, diffs))
+    }
+
+    fn survey(&self, inventory: inventory::Inventory) -> Vec<Pair> {
+        let pairs = survey(inventory, &self.key, self.timeout);
+        later_keys::remember(&self.inventory, &pairs);
+        pairs
     }
 
     /// A diverged node knows what both wrote. A separated one knows only its own side.

@@ -10,7 +10,7 @@ use serde_json::json;
 use twinvol_admin::fleet::site::Site;
 use twinvol_admin::fleet::steps::{self, Outcome, Step};
 use twinvol_admin::fleet::survey::{Pair, survey};
-use twinvol_admin::fleet::{inventory, key_file};
+use twinvol_admin::fleet::{inventory, key_file, later_keys};
 use twinvol_admin::http;
 use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
@@ -72,6 +72,12 @@ impl Fleet {
         inventory::select(inventory::read(&self.inventory_path()?)?, patterns)
     }
 
+    fn survey(&self, inventory: inventory::Inventory, key: &SecretKey) -> Result<Vec<Pair>> {
+        let pairs = survey(inventory, key, self.timeout);
+        later_keys::remember(&self.inventory_path()?, &pairs);
+        Ok(pairs)
+    }
+
     fn secret_key(&self) -> Result<SecretKey> {
         key_file::read(&self.key.path()?)
     }
@@ -101,7 +107,7 @@ fn line(directory: &Directory, pair: Option<String>, address: Option<HostPort>) 
 }
 
 fn status(fleet: &Fleet, patterns: &[String], json: bool) -> Result<()> {
-    let pairs = survey(fleet.inventory(patterns)?, &fleet.secret_key()?, fleet.timeout);
+    let pairs = fleet.survey(fleet.inventory(patterns)?, &fleet.secret_key()?)?;
     if json {
         let health = pairs.first().map(|worst| worst.condition.health());
         print_json(&json!({ "health": health, "pairs": pairs }))?;
@@ -166,7 +172,7 @@ fn act(
         steps.extend(unlisted.map(|step| Step::none(&step.pair, Outcome::Failed, reason)));
     }
     let key = action.fleet.secret_key()?;
-    steps.extend(plan(&survey(inventory, &key, action.fleet.timeout), &key));
+    steps.extend(plan(&action.fleet.survey(inventory, &key)?, &key));
     if let Some(saved) = &saved {
         steps::keep_to(&mut steps, saved);
     }

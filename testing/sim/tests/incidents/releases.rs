@@ -122,5 +122,7 @@ fn a_hello_without_its_tip_or_with_an_impossible_one_costs_the_link() {
         let depot =
             linked(&mut |from, message| with_greeting(from, message, |it| edit_hello(it, edit)));
         assert!(depot.has_objected[A] && depot.verdicts[A].is_none());
+        let problems = depot.nodes[A].status().problems;
+        assert!(problems.iter().any(|it| it.contains("cannot read the other's")), "{problems:?}");
     }
 }

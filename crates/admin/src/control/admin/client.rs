@@ -42,7 +42,7 @@ pub enum Failure {
     Frozen,
     #[error(
         "it has the key {0}, not the inventory's; if `twinvol key DIR` prints that there, correct \
-         the inventory, and otherwise something else has taken that address"
+         the inventory or the .keys file beside it, and otherwise something else has taken that address"
     )]
     AnotherKey(PublicKey),
     #[error("it does not know your key; run `twinvol operator add DIR NAME {0}` there")]

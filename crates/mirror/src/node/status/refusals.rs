@@ -29,6 +29,13 @@ impl Node {
                 true,
                 &format!("mirroring is refused: {rule}{way_out}"),
             );
+        } else {
+            problems.report(
+                Problem::MirroringRefused,
+                self.memory.peer_is_unreadable,
+                "mirroring is refused: this node cannot read the other's greeting; if that runs a \
+                 build from before the release of 0.2.0, upgrade and restart it",
+            );
         }
     }
 

@@ -1,0 +1,31 @@
+# K35: A pipe can spoil a chain, and a reconnect tears `NAME@now`
+
+Status: open in part
+Found by: a review of the documents.
+
+## How it showed
+
+It is known from reading.
+
+## Cause
+
+`export` cannot see where a pipe leads. NBD has nothing that tells a reconnection from a new client.
+
+## Fix
+
+The manual's nightly recipe now restores and compares before it releases the older snapshot. That catches a
+spoilt chain in the night on which it is used. The reconnect is not fixed; a tool that reconnects is safe with
+a snapshot.
+
+## What else was considered
+
+Weighed, and not built: keeping an instant for each process or address makes a backup server's later backups
+old, and refusing a process that is older than the daemon shuts such a server out after each restart.
+
+## Test
+
+`each_recipe_gives_the_volume` and `the_manuals_check_fails_on_a_chain_that_a_pipe_has_spoilt`.
+
+## Cost
+
+The check reads the whole volume.
