@@ -455,6 +455,7 @@ impl World {
         if let Some(node) = machine.node.as_mut().filter(|_| !machine.has_stood_still) {
             while node.next_glance() < clock {
                 node.glance();
+                machine.last_ran = self.now;
             }
         }
     }
