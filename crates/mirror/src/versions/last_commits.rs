@@ -1,6 +1,6 @@
 //! What the memo can say of commits at the log's end that the disk cannot read.
 //!
-//! No write is answered before the memo has it, unless the memo is late. The store notes that beforehand.
+//! No write is answered before the memo has it, unless the memo is late or trails. The store notes that beforehand.
 
 use bytes::Bytes;
 use twinvol_memo::Memo;
@@ -34,7 +34,7 @@ pub(super) fn check_end(copy: Option<&Memo>, store: &Recovered) -> Result<(), Op
 impl Versions {
     /// That it no longer is can wait for the next commit.
     pub(super) fn note_whether_memo_is_late(&mut self) {
-        let is_late = self.durability().memo_may_soon_be_late();
+        let is_late = self.config.trailing_memo || self.durability().memo_may_soon_be_late();
         let is_due = is_late || self.store.ticket() > self.store.closed();
         let bytes = Bytes::from_static(if is_late { &[1] } else { &[] });
         if is_due && self.contents().note(MEMO_IS_LATE) != bytes && !self.memo().disk_is_out() {

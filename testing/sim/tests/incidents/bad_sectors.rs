@@ -79,3 +79,23 @@ fn a_start_does_not_write_over_a_sale_whose_head_it_cannot_read() {
         assert_eq!(pair.read(A, 0), sale);
     }
 }
+
+/// T81.
+#[test]
+fn a_sale_that_a_trailing_memo_does_not_name_is_not_dropped_for_a_bad_sector() {
+    let mut setup = Setup::new(0, Layout::dense(8));
+    (setup.config.trailing_memo, setup.config.store.paging) = (true, Default::default());
+    let mut pair = Pair::level_with(setup);
+    pair.separate();
+    pair.write(A, 0);
+    pair.run_for(millis(3000));
+    pair.hang_memo(A, true);
+    let sale = pair.write(A, 0);
+    pair.lose_power(A);
+    pair.hang_memo(A, false);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.fail_reads_in_log(A, data, 1);
+    restart(&mut pair);
+    pair.fail_reads(A, false);
+    assert_eq!(pair.read(A, 0), sale);
+}
