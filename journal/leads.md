@@ -21,3 +21,16 @@ From reading the core:
 
 - `Needs::to_keep` and `repairs.rs` identify a block by its 32-bit checksum alone.
 - `hold/layout.rs` takes an unreadable block 0 for no file system, and knows neither md RAID nor bcachefs.
+
+## From the tests of the later fixes
+
+- `service stop` once exited 0 beside a kept device, while a container went on writing.
+- The service's judge takes any answer at the address of an unlinked node as reason enough for no alarm.
+- The oracle lets any copy with holes excuse any count of damage in `verify`.
+- In the storm, a stall that ended a second before a split explains it.
+- `settle` once took a stale list after the copy was mounted again.
+- Fences go by the process id, so a forked worker may get back in.
+- After a lone `promote` in a cut, the fleet says `separated`, and the pair then diverges.
+- A flipped bit in the memo's newest slot yields the older memo, unreported.
+- Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
+- Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.

@@ -612,3 +612,21 @@ fn a_request_does_not_end_an_alarm_that_has_been_raised() {
     depot.run_for(5);
     assert_eq!(depot.problems(B), [Problem::NotServing]);
 }
+
+/// Open: T74.
+#[test]
+#[should_panic = "the earlier seller has stopped"]
+fn an_outage_that_ended_before_a_takeover_does_not_stop_the_earlier_seller() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    depot.pause_daemon(A, true);
+    depot.run_for(35);
+    depot.pause_daemon(A, false);
+    depot.run_for(120);
+    depot.tills_are_cut = true;
+    depot.run_for(40);
+    assert_eq!(depot.sellers(), [A, B]);
+    depot.tills_are_cut = false;
+    depot.run_for(10);
+    assert!(depot.sellers().contains(&A), "the earlier seller has stopped");
+}
