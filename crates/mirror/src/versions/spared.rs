@@ -47,15 +47,19 @@ impl Versions {
         notes::save(&mut self.store, SPARED, &Vec::from_iter(spared.ranges()));
     }
 
+    /// Due before any write is mirrored, since that one is newer than the discards.
+    pub(crate) fn forget_spared(&mut self) {
+        if !self.contents().note(SPARED).is_empty() {
+            notes::remove(&mut self.store, SPARED);
+        }
+    }
+
     /// A meeting shows that the peer has unanswered writes in these blocks, which this volume lacks.
     /// Returns the number of the discards that count because of that.
     pub(crate) fn outrank_unanswered(&mut self, blocks: BlockSet) -> Option<WriteNumber> {
-        let spared = self.spared();
-        let outranked = spared.intersection(&blocks);
+        let outranked = self.spared().intersection(&blocks);
         self.peers_unanswered = blocks;
-        if !spared.is_empty() {
-            notes::remove(&mut self.store, SPARED);
-        }
+        self.forget_spared();
         if self.is_suspect() || self.ledger.empty {
             return None;
         }

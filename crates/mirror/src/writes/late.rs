@@ -39,8 +39,8 @@ pub(super) struct Late {
     /// Our clients' writes from before this are late.
     before: Duration,
     began_at: Duration,
-    /// The end of a pause that this session has outlasted, and what the peer's clients have written since.
-    since_pause: Option<(Duration, BlockSet)>,
+    /// The end of each recent pause, and what the peer's clients wrote from then until the next.
+    since_pause: Vec<(Duration, BlockSet)>,
     /// What each recent switch has brought, with the `before` of its time.
     brought: Vec<(Duration, BlockSet)>,
     /// Changed blocks that only the peer's clients have written, through this node.
@@ -61,7 +61,7 @@ impl Late {
         if changed.is_none_or(BlockSet::is_empty) {
             self.for_peer = BlockSet::new();
         }
-        (self.began_at, self.since_pause) = (now, None);
+        self.began_at = now;
         self.contests_all = changed.is_none();
         self.contested =
             changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
@@ -75,7 +75,7 @@ impl Late {
     pub(super) fn expire(&mut self, now: Duration) {
         self.contested.take_if(|(blocks, until)| now >= *until && !blocks.is_empty());
         self.brought.retain(|(before, _)| now < *before + CONTESTED_FOR);
-        self.since_pause.take_if(|(woke_at, _)| now >= *woke_at + CONTESTED_FOR);
+        self.since_pause.retain(|(woke_at, _)| now < *woke_at + CONTESTED_FOR);
     }
 
     /// On a follower: its clients' writes so far are late, unless the leader would refuse them all.
@@ -86,19 +86,19 @@ impl Late {
     }
 
     pub(super) fn woke(&mut self, now: Duration) {
-        self.since_pause = Some((now, BlockSet::new()));
+        self.since_pause.push((now, BlockSet::new()));
     }
 
     /// One of the peer's clients has written, and this volume has that.
     pub(super) fn peer_wrote(&mut self, blocks: Range<u32>) {
-        if let Some((_, written)) = &mut self.since_pause {
+        if let Some((_, written)) = self.since_pause.last_mut() {
             written.insert_range(blocks);
         }
     }
 
     pub(super) fn was_overtaken_in_pause(&self, sent_after: Duration, blocks: Range<u32>) -> bool {
-        (self.since_pause.as_ref())
-            .is_some_and(|(woke_at, written)| sent_after < *woke_at && written.intersects(blocks))
+        let mut since = self.since_pause.iter().filter(|(woke_at, _)| sent_after < *woke_at);
+        since.any(|(_, written)| written.intersects(blocks.clone()))
     }
 
     /// The volume is about to take these blocks from the peer.

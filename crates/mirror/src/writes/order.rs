@@ -85,6 +85,9 @@ impl Writes {
         may_make_room: bool,
     ) -> Result<(), NoRoom> {
         self.late.expire(out.now);
+        if matches!(route, Route::Lead { .. } | Route::Forward { is_guest: false }) {
+            versions.forget_spared();
+        }
         self.label = None;
         let mut started = 0;
         while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {

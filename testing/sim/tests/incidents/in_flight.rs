@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Act, Command, Export, Problem, Refusal, State};
+use twinvol_mirror::{Act, Command, Export, Notice, Problem, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
     acts, audited, copies, doubt_copies, filled_pair, filled_with, has_problem, is_set_aside,
-    millis,
+    millis, until_notice,
 };
 
 /// `side` crashes with a write that only its peer's disk has, and comes back without the link.
@@ -390,6 +390,11 @@ fn a_plain_cut_closes_no_connection_that_has_read_a_write_which_the_peer_made_ag
 fn with_a_write_only_on_the_peer(side: Side) -> Pair {
     let mut pair = Pair::level(1);
     pair.write(side, 0);
+    leave_a_write_only_on_the_peer(&mut pair, side);
+    pair
+}
+
+fn leave_a_write_only_on_the_peer(pair: &mut Pair, side: Side) {
     pair.run_for(millis(500));
     pair.hang_both_disks(side);
     pair.begin_write(side, 1);
@@ -398,7 +403,6 @@ fn with_a_write_only_on_the_peer(side: Side) -> Pair {
     pair.lose_power_and_all_in_flight(side);
     pair.hang_disk(side, false);
     pair.start(side);
-    pair
 }
 
 fn discard_blocks_1_to_9(pair: &mut Pair, side: Side) {
@@ -426,5 +430,20 @@ fn a_discard_of_a_hole_gives_way_to_a_sale_on_top_of_that_write() {
         discard_blocks_1_to_9(&mut pair, side);
         pair.heal_until(State::Connected);
         assert_eq!([1, 2].map(|block| pair.read(side, block)), sales);
+    }
+}
+
+#[test]
+fn a_discard_from_before_the_pair_was_level_outranks_no_later_write() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(1);
+        pair.split_writing(side, &[0], &[]);
+        pair.heal_link();
+        until_notice(&mut pair, side, |it| matches!(it, Notice::Judged { .. }));
+        discard_blocks_1_to_9(&mut pair, side);
+        pair.heal_until(State::Connected);
+        leave_a_write_only_on_the_peer(&mut pair, side);
+        pair.write(side.peer(), 10);
+        pair.heal_until(State::Connected);
     }
 }

@@ -1,6 +1,6 @@
 //! A node stands still for less than its own link timeout, and its peer goes on all the same.
 
-use twinvol_mirror::{Config, Notice, Problem, RequestError, RequestId};
+use twinvol_mirror::{Config, Notice, Problem, RequestError, RequestId, State};
 use twinvol_sim::{Layout, Pair, Setup, Side, WriteId};
 
 use crate::{exclusive, filled_pair, has_problem, millis, until_notice};
@@ -73,8 +73,7 @@ fn a_write_gives_way_if_its_node_was_paused_between_the_verdict_and_the_feed() {
     }
 }
 
-#[test]
-fn a_write_gives_way_after_a_pause_that_the_link_has_outlasted() {
+fn is_overtaken_in_a_pause_and_read_after(delay: fn(&mut Pair, Side)) {
     for side in Side::BOTH {
         let mut pair = filled_pair(1);
         Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 0));
@@ -86,10 +85,35 @@ fn a_write_gives_way_after_a_pause_that_the_link_has_outlasted() {
         pair.run_for(millis(500));
         pair.pause(side, false);
         let newer = pair.wait_for(newer).unwrap()[0];
+        delay(&mut pair, side);
         pair.read_at_last(side, unread);
         pair.wait_for(elsewhere).unwrap();
         gives_way(&mut pair, older, newer);
     }
+}
+
+#[test]
+fn a_write_gives_way_after_a_pause_that_the_link_has_outlasted() {
+    is_overtaken_in_a_pause_and_read_after(|_, _| ());
+}
+
+#[test]
+fn so_does_one_that_waits_through_a_second_pause() {
+    is_overtaken_in_a_pause_and_read_after(|pair, side| {
+        pair.pause(side, true);
+        pair.run_for(millis(450));
+        pair.pause(side, false);
+        pair.run_for(millis(5));
+    });
+}
+
+#[test]
+fn so_does_one_that_waits_through_a_new_meeting() {
+    is_overtaken_in_a_pause_and_read_after(|pair, _| {
+        pair.run_for(millis(100));
+        pair.separate();
+        pair.heal_until(State::Connected);
+    });
 }
 
 #[test]
