@@ -24,3 +24,15 @@ The first attempt gave three times the spare room for each block still to move. 
 ## Cost
 
 After a burst the log can be twice as long, still within a fifth of the free space.
+
+## The main job
+
+`twinvol-bench --fresh cycle --split 6 --phase 3 --idle-blocks 0` ran three times each, alternately, on one real disk of 32 cores. 8e39875f has this fix and the others, such as K1's and K52's. It finished all three runs. 0.2.0 finished one, aborted in one, and was ended after 100 s in one. The rest of K4 was not bisected.
+
+| ms | 0.2.0, its one run | 8e39875f, median (worst) |
+|---|---|---|
+| p99, connected | 3.9 | 6.6 (7.5) |
+| p99, resync | 11.9 | 17.3 (21.7) |
+| p99, diverged | 28.4 | 12.5 (14.4) |
+| Longest wait at a cut | 40 | 735 (735) |
+| Longest wait at `resolve` | 14 | 20 (23) |

@@ -13,7 +13,7 @@ The store logs a release, and then punches. An XFS with no free block refuses bo
 
 ## Fix
 
-On a full file system one block is punched first. If that is refused, the other units are logged as reserved again. Taking the first back too failed the model, where a refused punch may have been made.
+On a full file system one block is punched first. If that is refused, the other units are logged as reserved again. Only slots come back, and only while no other pool lacks room. Anything else would be shown as room that no write can use, and `a_full_xfs_disk_takes_the_room_that_it_shows` once failed so. Taking the first back too failed the model, where a refused punch may have been made.
 
 ## Test
 

@@ -22,3 +22,4 @@ It now is. A store that 0.2.0 has left has no such note either, and that is open
 ## Cost
 
 With `trailing_memo`, a torn sector costs the block under it, as a reported loss.
+A start with that setting also refuses a log whose end it cannot read.

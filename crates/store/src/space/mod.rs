@@ -295,10 +295,12 @@ impl Space {
                 && let (file, units) = self.take_surplus(file)
                 && !units.is_empty()
             {
+                // What comes back counts as room, so it must be something that writes can use.
+                let has_trial = self.is_disk_full && SLOT_FILES.contains(&file) && !is_tight;
                 let task = Task::release(
                     file,
                     units.clone(),
-                    (commits.end.block + 1, self.is_disk_full),
+                    (commits.end.block + 1, has_trial),
                     contents.geometry(),
                 );
                 self.pools[index].tasks.push_back(task);
