@@ -35,5 +35,4 @@ From reading the core:
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.
-- The tests that now export a stopped node with `--salvage` would miss a false "behind" or loss there.
 - An open bug's script with `RACE=1` cannot fail the tests, even if it no longer sets its case up.

@@ -17,18 +17,24 @@ They demanded that.
 
 ## Fix
 
-A stopped node needs `--salvage` for a new file too. A data disk without the rest of its directory does not,
-since no job runs there. Copies and fit snapshots are exported as before.
+The export of a stopped node asks the peer, by the handshake that checks a key, whether it has written alone.
+It gives a new file if the peer says no, or if the peer's machine says that no daemon listens. A data disk
+without the rest of its directory asks nobody, since no job runs there.
 
-## What else was considered
+## What else was tried
 
-Refusing only if the other node answers would spare a cold backup, but would still back up a standby that is
-both stopped and cut off.
+The first fix made every stopped node need `--salvage`. That broke O11 and the cold backups of 0.2.0, and
+`--salvage` hides damage. Eight tests and the drill had been changed for it, and are back as they were.
+
+Going by the time since the stop would pass a standby that crashed just before the job.
 
 ## Test
 
+`a_stopped_node_gives_a_new_file_unless_its_running_peer_has_newer_writes`,
 `an_export_is_refused_unless_its_node_knows_that_it_is_current`, and the chain in `nightly.rs`.
 
 ## Cost
 
-A cold backup needs a snapshot from before the stop, or `--salvage`, which only warns of unreadable blocks.
+A stopped node whose peer is silent waits 5 s, and then needs `--salvage`, as a running standby does in a cut.
+So does one beside a running 0.2.0. A firewall that rejects, rather than drops, looks like a stopped peer: a
+stopped standby behind one still gives a new file, with a warning.

@@ -261,7 +261,7 @@ fn damage_to_the_last_commit_costs_only_that_block_and_is_reported() {
         looks_torn
     });
     let image = pair.scratch().join("salvage.img");
-    pair.a.run("export", &[text(&image), "--salvage"]).ok();
+    pair.a.run("export", &[text(&image), "--zero-unreadable"]).ok();
     record.without(&[63]).assert_in_image(&image);
 
     pair.a.start();

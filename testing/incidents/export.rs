@@ -15,10 +15,7 @@ fn a_sparse_raw_image_can_be_exported_running_stopped_or_crashed() {
     let record = Record::written(&pair.a, (0..500).map(|n| n * 523));
     let export = |node: &Node, name: &str| {
         let path = pair.scratch().join(name);
-        match node.is_running() {
-            true => drop(node.run("export", &[text(&path)]).ok()),
-            false => export_stopped(node, &path),
-        }
+        node.run("export", &[text(&path)]).ok();
         record.assert_in_image(&path);
         let image = fs::metadata(&path).unwrap();
         assert_eq!(image.len(), node.settings.size_bytes);
@@ -152,7 +149,7 @@ fn a_node_whose_disk_is_outdated_or_may_be_exports_only_as_a_salvage() {
         pair.b.start();
         pair.b.run("accept", &["--yes"]).ok();
         pair.b.stop();
-        export_stopped(&pair.b, &pair.scratch().join("accepted.img"));
+        pair.b.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
     }
 }
 
@@ -166,7 +163,7 @@ fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_export
         }
         for node in pair.nodes() {
             let image = pair.scratch().join("nightly.img");
-            export_stopped(node, &image);
+            node.run("export", &[text(&image)]).ok();
             record.assert_in_image(&image);
             fs::remove_file(image).unwrap();
         }
@@ -184,7 +181,7 @@ fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_export
     assert_critical(&pair.a, "WRITES_OUT_OF_REACH");
     pair.a.run("accept", &["--yes"]).ok();
     pair.a.stop();
-    export_stopped(&pair.a, &pair.scratch().join("accepted.img"));
+    pair.a.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
 }
 
 #[test]
@@ -202,6 +199,20 @@ fn a_running_node_that_is_behind_warns_and_replaces_no_backup_when_its_peers_dis
     let fresh = pair.b.run("export", &[text(&pair.scratch().join("fresh.img"))]);
     assert_mentions(&fresh.refused(), "this node is behind");
     assert_mentions(&pair.b.status()["findings"].to_string(), "serving_old_image");
+}
+
+#[test]
+fn a_stopped_node_gives_a_new_file_unless_its_running_peer_has_newer_writes() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..10);
+    let image = pair.scratch().join("cold.img");
+    pair.b.stop();
+    pair.b.run("export", &[text(&image)]).ok();
+    record.assert_in_image(&image);
+    fs::remove_file(&image).unwrap();
+    Record::written(&pair.a, 10..11);
+    assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "has newer writes");
+    assert!(!image.exists());
 }
 
 #[test]
@@ -370,8 +381,7 @@ fn a_stopped_node_that_has_lost_its_memo_replaces_no_image() {
         if is_damaged { fs::write(memo, "damaged") } else { fs::remove_file(memo) }.unwrap();
         assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "lost its memo");
         let fresh = pair.scratch().join("fresh.img");
-        assert_mentions(&pair.a.run("export", &[text(&fresh)]).refused(), "lost its memo");
-        pair.a.run("export", &[text(&fresh), "--salvage"]).ok();
+        assert_mentions(&pair.a.run("export", &[text(&fresh)]).stderr, "lost its memo");
         record.assert_in_image(&fresh);
 
         pair.a.start();

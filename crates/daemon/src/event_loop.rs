@@ -443,6 +443,7 @@ impl EventLoop {
         self.answer_probes();
         let (pair, share) = (self.link.pair_id(), self.node.share());
         let budget = self.machine.as_mut().and_then(|machine| machine.pay(pair, share));
+        self.link.set_ahead(self.node.has_lone_writes());
         let wish = self.wish_for_link();
         if let Some(up) = self.link.connect(now, wish, self.poll.registry(), &mut self.scratch) {
             // The meeting decides whether a fetch fits, and something else may just have taken the room.

@@ -166,7 +166,8 @@ pub(super) enum Command {
     /// Write the volume, a snapshot or a copy as a raw image, to a sparse file or a pipe, with the daemon running or stopped
     ///
     /// A node that may lack the other's latest writes writes no image and fills no pipe without
-    /// --salvage. That is one that is stopped, or that is cut off and was not the one in use.
+    /// --salvage. That is one that is cut off and was not the one in use. A stopped one gives only
+    /// a new file, and only if the other node is stopped too or has written nothing since.
     Export(Export),
     /// Make a raw image or a disk the volume, and keep the old volume as a copy
     ///

@@ -245,12 +245,3 @@ pub(crate) fn assert_writes_wait_for(disk: &mut FaultyDisk, pair: &Pair) {
         receiver.receive().unwrap().result.unwrap();
     }
 }
-
-/// Being stopped must be all that keeps it from giving a backup, and no block may be missing.
-#[track_caller]
-pub(crate) fn export_stopped(node: &Node, image: &Path) {
-    let image = text(image);
-    super::assert_mentions(&node.run("export", &[image]).refused(), "this node is stopped");
-    let salvage = node.run("export", &[image, "--salvage"]);
-    assert!(salvage.succeeded() && salvage.stderr.matches("WARNING").count() == 1, "{salvage:?}");
-}

@@ -17,7 +17,7 @@ use twinvol_host::system::net::Stream;
 
 use super::connection::{Connection, LinkName};
 use super::frame::{self, Inbox, Received, Signal};
-use super::{key_proof, packets};
+use super::{key_check, key_proof, packets};
 
 /// Each origin has its own bounds, so a flood of one kind leaves room for the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +53,7 @@ pub(super) struct Stance {
     pub(super) own_key: PublicKey,
     pub(super) addresses: usize,
     pub(super) wish: Wish,
+    pub(super) is_ahead: bool,
     pub(super) link: Option<(LinkName, Layout)>,
 }
 
@@ -183,7 +184,7 @@ impl Candidate {
             return self.receive_newcomer(door).map(|()| None);
         }
         if tls::has_passed_key_check(connection) {
-            self.say(Signal::Confirm)?;
+            self.send(&key_check::answer(stance.is_ahead))?;
             return Err(io::Error::other("it was only a check of a key"));
         }
         let choice = match tls::peer_key(connection)? {

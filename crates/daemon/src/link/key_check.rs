@@ -4,13 +4,15 @@
 //! so it never competes to be the link. A TLS client ends its handshake before the server has judged
 //! its key, and silence proves nothing. So a peer that accepts the key says *confirm*, and hangs up.
 //!
+//! Before it hangs up, it says whether it has written alone, which the export of a stopped node needs.
+//!
 //! A node that joins asks in the same way with its token's key. The peer then stays for the proof of
 //! the key that it is to trust.
 
-use std::io::{Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use twinvol_admin::tls::{Credentials, KEY_CHECK, Mismatch};
 use twinvol_host::directory::keys::SecretKey;
 use twinvol_host::directory::settings::{HostPort, Settings};
@@ -23,15 +25,33 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Succeeds only if the peer has accepted `key`. It blocks, so it is not for the event loop.
 pub fn ask_peer(settings: &Settings, key: &SecretKey) -> Result<()> {
-    ask(settings, key, None)
+    ask(settings, key, None).map(drop)
+}
+
+/// Succeeds only if the peer has written nothing alone, or if its machine says that no daemon listens.
+pub fn check_peer_is_not_ahead(settings: &Settings, key: &SecretKey) -> Result<()> {
+    match ask(settings, key, None) {
+        Ok(Some(false)) => Ok(()),
+        Ok(Some(true)) => Err(anyhow!("the other node has newer writes")),
+        Ok(None) => Err(anyhow!("the other node's version does not say if it has newer writes")),
+        Err(error) => match error.downcast_ref().map(io::Error::kind) {
+            Some(ErrorKind::ConnectionRefused) => Ok(()),
+            _ => Err(error),
+        },
+    }
+}
+
+pub(super) fn answer(is_ahead: bool) -> Vec<u8> {
+    [&Signal::Confirm.frame()[..], &frame::whole(&[is_ahead.into()])].concat()
 }
 
 /// Asks the peer to trust `own`. Only [`ask_peer`] shows that it does.
 pub fn introduce(settings: &Settings, tokens: &SecretKey, own: &SecretKey) -> Result<()> {
-    ask(settings, tokens, Some(own))
+    ask(settings, tokens, Some(own)).map(drop)
 }
 
-fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Result<()> {
+/// Returns whether the peer is ahead, if it has said.
+fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Result<Option<bool>> {
     let peer = &settings.peer;
     let mut addresses = Vec::from_iter(peer.iter().flat_map(HostPort::resolve).flatten());
     if addresses.is_empty() {
@@ -42,7 +62,7 @@ fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Re
     let mut connection = credentials.dial()?;
     let deadline = Instant::now() + PATIENCE;
     let socket = connect_by(&addresses, deadline)
-        .map_err(|error| anyhow!("the other node cannot be reached at {peer} ({error})"))?;
+        .with_context(|| format!("the other node cannot be reached at {peer}"))?;
     let rustls::Connection::Client(tls) = &mut connection else {
         unreachable!("dialling makes a client")
     };
@@ -55,12 +75,15 @@ fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Re
         },
     )?;
     ensure!(answer == Signal::Confirm.frame(), "the other node's answer makes no sense");
-    if let Some(own) = to_prove {
-        let proof = frame::of_key_proof(key_proof::make(&connection, own));
-        connection.writer().write_all(&proof)?;
-        connection.complete_io(&mut socket)?;
-        // It would not read a proof that came together with the connection's end.
-        let _it_hangs_up = socket.read(&mut answer);
-    }
-    Ok(())
+    let Some(own) = to_prove else {
+        let mut all = answer.to_vec();
+        let _it_hangs_up = rustls::Stream::new(tls, &mut socket).take(64).read_to_end(&mut all);
+        return Ok([false, true].into_iter().find(|&it| all.starts_with(&self::answer(it))));
+    };
+    let proof = frame::of_key_proof(key_proof::make(&connection, own));
+    connection.writer().write_all(&proof)?;
+    connection.complete_io(&mut socket)?;
+    // It would not read a proof that came together with the connection's end.
+    let _it_hangs_up = socket.read(&mut answer);
+    Ok(None)
 }

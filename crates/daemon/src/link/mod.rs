@@ -146,6 +146,11 @@ impl Link {
         self.rendezvous.is_called()
     }
 
+    /// What a stopped peer is told if it asks. See `key_check`.
+    pub(crate) fn set_ahead(&mut self, is_ahead: bool) {
+        self.rendezvous.is_ahead = is_ahead;
+    }
+
     /// Moves the search for a connection along. Returns the event for a new link.
     pub(crate) fn connect(
         &mut self,

@@ -48,6 +48,8 @@ pub(super) struct Rendezvous {
     pub(super) routes: Vec<Route>,
     /// By their place in `listen`.
     pub(super) listeners: [Option<Listener>; MAX_PATHS],
+    /// This node has writes that its peer may lack.
+    pub(super) is_ahead: bool,
     /// Oldest first.
     candidates: Vec<Candidate>,
     next_token: usize,
@@ -69,6 +71,7 @@ impl Rendezvous {
             credentials,
             routes,
             listeners: Default::default(),
+            is_ahead: true,
             candidates: Vec::new(),
             next_token: first_token.0,
             // It takes three round trips, and a usable link's are shorter than its timeout.
@@ -170,7 +173,8 @@ impl Rendezvous {
             }
             let stands_back = self.stands_back(now, candidate);
             let (own_key, link) = (self.credentials.own_key(), live.map(|it| (it.name, it.layout)));
-            let stance = Stance { own_key, addresses: self.routes.len(), wish, link };
+            let (addresses, is_ahead) = (self.routes.len(), self.is_ahead);
+            let stance = Stance { own_key, addresses, wish, is_ahead, link };
             match self.candidates[index].advance(
                 now,
                 stance,

@@ -18,6 +18,7 @@ use twinvol_admin::control::{Query, Response, Since};
 use twinvol_admin::report::health::MEMO_LOST;
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{Range, Report};
+use twinvol_daemon::link::key_check;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
 use twinvol_mirror::{
@@ -259,14 +260,21 @@ fn check_stopped(
     };
     let Some(flaw) = flaw else {
         if args.copy.is_none() {
-            // A disk that has been taken to another machine must still give a new image. No job runs there.
-            let is_node = args.node.directory().has_settings();
             let lost_memo = store.has_lost_memo(memo)?.then_some(BackupFlaw::MemoLost);
+            let is_new_file = !image.is_stream() && !image.replaces_file();
             for flaw in lost_memo.into_iter().chain([BackupFlaw::Stopped]) {
-                match is_node || image.is_stream() || image.replaces_file() {
-                    true => image.admit_flaw(flaw)?,
-                    false => eprintln!("WARNING: {flaw}."),
+                match is_new_file {
+                    true => eprintln!("WARNING: {flaw}."),
+                    false => image.admit_flaw(flaw)?,
                 }
+            }
+            // A disk that has been taken to another machine has no peer to ask, and no job runs there.
+            let directory = args.node.directory();
+            if !args.salvage
+                && directory.has_settings()
+                && let Err(reason) = check_no_better_node(&directory)
+            {
+                image.admit_flaw(format!("this node is stopped, and {reason:#}"))?;
             }
         }
         return Ok(());
@@ -279,4 +287,8 @@ fn check_stopped(
     );
     eprintln!("WARNING: {flaw}.");
     Ok(())
+}
+
+fn check_no_better_node(directory: &Directory) -> Result<()> {
+    key_check::check_peer_is_not_ahead(&directory.settings()?, &directory.key()?)
 }

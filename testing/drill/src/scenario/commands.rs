@@ -54,9 +54,8 @@ pub(super) fn export_stopped(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.end_faults()?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
-    let is_refused = export_over_last_night_and_then_afresh()?.code == Some(1) && !image.exists();
-    let output = stage.depot.node(victim).run("export", &[&image.to_string_lossy(), "--salvage"]);
-    let is_whole = is_refused && output.succeeded() && booth.lacking(&booth.in_image(&image)?) == 0;
+    let output = export_over_last_night_and_then_afresh()?;
+    let is_whole = output.succeeded() && booth.lacking(&booth.in_image(&image)?) == 0;
     stage.recorder.inspect(Promise::HonestExport, is_whole, || format!("when level: {output:?}"));
     Ok(())
 }
