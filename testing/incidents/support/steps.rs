@@ -205,11 +205,16 @@ pub(crate) fn roll_back_store(node: &Node, data: &Path) {
     }
 }
 
-/// The same for the memo. A snapshot would bring back the file's times too, which a test cannot. So each
-/// slot gets the next sequence number, which gives no time to hold them against.
+/// The same for the memo. A snapshot leaves no stamp that names a later save.
 pub(crate) fn roll_back_memo(node: &Node, memo: &Path) {
+    write_memo_without_times(node, std::fs::read(memo).unwrap());
+    let _there_may_be_none = std::fs::remove_file(node.settings.dir.join("memo-stamp"));
+}
+
+/// A test cannot keep the file's times. So each slot gets the next sequence number, which gives no time
+/// to hold them against.
+pub(crate) fn write_memo_without_times(node: &Node, mut file: Vec<u8>) {
     let hash = |body: &[u8]| aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, body);
-    let mut file = std::fs::read(memo).unwrap();
     for slot in file.chunks_mut(64 << 10) {
         let (sum, body) = slot.split_at_mut(32);
         let length = 12 + u32::from_be_bytes(body[8..12].try_into().unwrap()) as usize;

@@ -25,7 +25,7 @@ fn a_save_that_is_torn_at_any_sector_leaves_the_one_before() {
         let (mut file, found) = MemoFile::open(path.clone()).unwrap();
         assert_eq!(found, last);
         let (before, memo) = (fs::read(&path).unwrap(), vec![round; 2000]);
-        file.save(&memo).unwrap();
+        let unsynced = file.put(&memo).unwrap();
         let after = fs::read(&path).unwrap();
         assert_eq!((before.len(), after.len()), (FILE_BYTES, FILE_BYTES));
 
@@ -39,6 +39,7 @@ fn a_save_that_is_torn_at_any_sector_leaves_the_one_before() {
             assert_eq!(MemoFile::peek(path.clone()), last);
         }
         fs::write(&path, after).unwrap();
+        unsynced.sync().unwrap();
         last = Some(memo);
     }
 }
