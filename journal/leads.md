@@ -31,7 +31,6 @@ From reading the core:
 - `settle` once took a stale list after the copy was mounted again.
 - Fences go by the process id, so a forked worker may get back in.
 - After a lone `promote` in a cut, the fleet says `separated`, and the pair then diverges.
-- A flipped bit in the memo's newest slot yields the older memo, unreported.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.

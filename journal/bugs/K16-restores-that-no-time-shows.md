@@ -1,11 +1,11 @@
 # K16: A restore goes unnoticed without birth times, or with a clock that is behind
 
-Status: open in part
+Status: fixed
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
 
-On an ext4 with inodes of 128 bytes, a node that was restored from a backup did not count as an old disk. A memo that was put back while the clock was far behind passed for the original.
+On an ext4 with inodes of 128 bytes, a node that was restored from a backup did not count as an old disk. A memo that was put back while the clock was behind passed for the original.
 
 ## Cause
 
@@ -13,17 +13,24 @@ Without a birth time the store's files had no identity at all, although the seal
 
 ## Fix
 
-The seal's time alone names the files there. A memo and a stamp whose times are over 25 hours before their last save have been put back.
+Without birth times, the seal's time alone names the files. The proof of a clean stop goes by file handles there, which have the generation of each new inode. A memo that was found to be a backup keeps that in an attribute.
 
-## What is left
+A memo gives `MEMO_LOST` if its stamp names a later save ([K61](K61-a-flipped-bit-in-the-memo.md)). So it does if the stamp is older than its floor: a time of that file which was synced before the line named it. No power loss can take that back.
 
-A memo that is put back by itself while the clock is less than that behind its backup. A power loss can take back a day of a file's times under `lazytime`, and must not pass for a restore. If the memo is written over in place, those two runs leave the same bytes and times.
-A new file could be told by naming its birth in the stamp. That was not built.
+## What else was tried
+
+The first fix had no file handles, so a `chown` of a cleanly stopped node counted as a restore, against G53. It found only a clock that was 25 hours behind, since a power loss can take back a day of a file's times under `lazytime`.
+Naming the memo's birth in the stamp misses a restore in place. Holding its time of writing against its time of change misses one without times.
+
+## What it cannot do
+
+[N123](N123-a-backup-that-is-written-over-the-files.md)'s limit remains: both files are put back while the clock shows the time of their last save. That moment is 12 s wide. For a backup from 0.2.0, whose stamp has no floor, it is 25 hours.
+A file system with neither birth times nor file handles cannot prove a clean stop. ext4 and XFS always have handles.
 
 ## Tests
 
-`a_backup_is_recognised_on_a_file_system_without_birth_times` and `a_backup_that_is_put_back_while_the_clock_is_far_behind` fail without the fix.
+These fail without their part of the fix: `a_backup_is_recognised_on_a_file_system_without_birth_times`, `a_cold_backup_that_is_of_files_without_birth_times` and both that begin `a_backup_that_is_put_back_while_the_clock`. The attribute has no test.
 
 ## Cost
 
-Without birth times a clean stop cannot be proved, so a `chown` of a stopped node counts as a restore there.
+One save in 10 s waits for one more sync, with the journal of the memo's file system. The stamp has a fourth field, which 0.2.0 passes over.

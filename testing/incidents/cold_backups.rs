@@ -85,3 +85,25 @@ fn a_cold_backup_that_is_written_over_both_nodes_after_more_sales_is_found_out()
         }
     }
 }
+
+/// K16. Such small inodes have no room for a birth time.
+#[test]
+fn a_cold_backup_that_is_of_files_without_birth_times_costs_nothing_either() {
+    wait_for_turn();
+    let image = tempfile::NamedTempFile::new().unwrap();
+    tool("mkfs.ext4", &["-q", "-I", "128", text(image.path()), "1G"]);
+    let disk = Mount::new(image.path());
+    let data = disk.join("data");
+    let depot = depot().config("peer_search = '100ms'");
+    let pair = crate::failed_disk::with_data_in(depot, twinvol_rig::Side::B, &data);
+    let mut record = Record::written(&pair.b, 0..10);
+    stop_both(&pair);
+    tool("chmod", &["-R", "go-rwx", text(&data), text(&pair.b.settings.dir)]);
+    pair.b.start();
+    pair.b.wait_for("separated");
+    assert!(!pair.b.run("health", &[]).stdout.contains("OLD_DISK"));
+    record.write(&pair.b, 0..10);
+    pair.a.start();
+    pair.assert_level(&record);
+    assert_healthy(&pair);
+}

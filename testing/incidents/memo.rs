@@ -212,6 +212,26 @@ fn a_damaged_or_missing_memo_is_critical_and_logged_until_it_is_accepted() {
     assert_eq!(["memo_lost", "accept_memo_loss"].map(|it| log.matches(it).count()), [2, 2]);
 }
 
+/// A torn save leaves the same slots. Only the stamp shows that this one was whole.
+#[test]
+fn a_flipped_bit_in_the_memos_last_save_is_reported() {
+    for end in [Node::kill, Node::stop] {
+        let pair = depot().start();
+        let record = Record::written(&pair.b, 0..10);
+        wait_for_rest(&pair.b);
+        end(&pair.b);
+        let memo = pair.b.settings.dir.join("memo");
+        let mut file = std::fs::read(&memo).unwrap();
+        file.chunks_mut(64 << 10).max_by_key(|slot| slot[32..40].to_vec()).unwrap()[50] ^= 1;
+        let written = memo.metadata().unwrap().modified().unwrap();
+        write_memo_without_times(&pair.b, file);
+        std::fs::File::open(memo).unwrap().set_modified(written).unwrap();
+        pair.b.start();
+        pair.assert_level(&record);
+        assert_critical(&pair.b, "MEMO_LOST");
+    }
+}
+
 #[test]
 fn health_is_critical_from_the_first_moment_of_a_start_without_the_peer() {
     let pair = depot().config("peer_search = '1h'").start();

@@ -14,6 +14,8 @@ use crate::memo::{Cargo, Extent, Memo, Unsent};
 pub const FORMAT: u8 = 6;
 /// Format 1 had no head, and never began with a zero.
 const OLDEST_FORMAT: u8 = 2;
+/// In front of a driver's copy, on its way to a start. It is never stored.
+const OLD: &[u8] = b"\0\0old";
 
 /// Makes the writer and the reader from one list of the fields that each format has added.
 macro_rules! formats {
@@ -80,7 +82,13 @@ fn format_of(copy: &[u8]) -> u8 {
 
 /// The format of the driver's copy, if this program cannot read that.
 pub fn foreign_format(copy: &[u8]) -> Option<u8> {
+    let copy = copy.strip_prefix(OLD).unwrap_or(copy);
     Some(format_of(copy)).filter(|it| !copy.is_empty() && !(OLDEST_FORMAT..=FORMAT).contains(it))
+}
+
+/// See [`Memo::is_last`].
+pub fn marked_as_old(copy: &[u8]) -> Vec<u8> {
+    [OLD, copy].concat()
 }
 
 /// A `note`, the last durable commit, and any writes that were acknowledged `later`, with their digests.
@@ -110,6 +118,7 @@ impl Memo {
 
     /// The same for the driver's copy.
     pub fn from_copy<U: DeserializeOwned>(copy: &[u8]) -> Option<Memo> {
+        let (is_old, copy) = (copy.starts_with(OLD), copy.strip_prefix(OLD).unwrap_or(copy));
         let rest = &mut copy.get(2..).filter(|_| foreign_format(copy).is_none())?;
         let mut memo = Memo::read::<U>(rest, Some(format_of(copy)))?;
         let mut later = Tip::default();
@@ -131,7 +140,7 @@ impl Memo {
             return None;
         }
         memo.add_to_watermarks(&later);
-        Some(memo)
+        Some(Memo { is_old, ..memo })
     }
 }
 

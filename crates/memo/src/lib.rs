@@ -36,7 +36,7 @@ mod sealed;
 mod watch;
 mod watermark;
 
-pub use self::format::{FORMAT, foreign_format};
+pub use self::format::{FORMAT, foreign_format, marked_as_old};
 pub use self::keeper::{Disk, Keeper, Keeping, Report};
 pub use self::loss::{Loss, LossId, LossNews, NotedLoss, WriteOff};
 pub use self::memo::{Cargo, Commit, Digest, Extent, Had, MAX_RELEASED, Memo, NotedCopy, Unsent};

@@ -106,6 +106,8 @@ pub struct Memo {
     pub(crate) cargo: Cargo,
     /// Only in the driver's copy. See [`Memo::growth`].
     pub(crate) growth: Option<[u32; 2]>,
+    /// Only in the driver's copy. See [`Memo::is_last`].
+    pub(crate) is_old: bool,
 }
 
 /// The last writes whose commits are durable, or are carried.
@@ -197,6 +199,11 @@ impl Memo {
     /// Only in the driver's copy: the last commit of the store that is known to be durable.
     pub fn durable_commit(&self) -> Option<u64> {
         self.durable_commit
+    }
+
+    /// Whether the driver takes it for its last save. If not, what it names is still owed, but it vouches for nothing.
+    pub fn is_last(&self) -> bool {
+        !self.is_old
     }
 
     pub fn is_older_than(&self, other: &Memo) -> bool {

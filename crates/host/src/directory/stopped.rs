@@ -20,7 +20,7 @@ use rustix::fs::OFlags;
 
 use super::memo::{self, MemoFile};
 use super::{Directory, STOPPED, sync_directory};
-use crate::disk::{Files, birth};
+use crate::disk::{Files, birth, handle};
 
 impl Directory {
     /// Follows the node's last write. If it fails, or a power loss undoes it, the files' times decide.
@@ -63,14 +63,21 @@ impl Directory {
     }
 
     fn describe_births(&self) -> Option<String> {
-        let line = |path: PathBuf| Some(format!("{}\n", birth(&path.symlink_metadata().ok()?)?));
+        let line =
+            |path: PathBuf| Some(format!("{}\n", birth_of(&path, &path.symlink_metadata().ok()?)?));
         self.stop_files().into_iter().map(line).collect()
     }
 
     fn describe_contents(&self) -> Option<String> {
         let line = |path: PathBuf| {
             let it = path.metadata().ok()?;
-            Some(format!("{} {} {}.{:09}\n", birth(&it)?, it.len(), it.mtime(), it.mtime_nsec()))
+            Some(format!(
+                "{} {} {}.{:09}\n",
+                birth_of(&path, &it)?,
+                it.len(),
+                it.mtime(),
+                it.mtime_nsec()
+            ))
         };
         // An older store lacks some.
         self.store_files()
@@ -80,6 +87,10 @@ impl Directory {
             .map(line)
             .collect()
     }
+}
+
+fn birth_of(path: &Path, file: &fs::Metadata) -> Option<String> {
+    birth(file).map(|it| it.to_string()).or_else(|| handle(path).map(|it| format!("{it:x?}")))
 }
 
 /// A store of format 6 had three files. A conversion writes to all but `blocks` long before it ends, and

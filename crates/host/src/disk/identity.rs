@@ -1,8 +1,12 @@
 //! Telling a file from every other, and from a copy of it.
 
+use std::ffi::CString;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
+
+use nix::libc;
 
 /// An attribute of each copy: its own [`birth`], and that of the file which it has replaced. Without
 /// it the copy would pass for a restored backup. It says nothing of a copy that someone else makes.
@@ -17,6 +21,26 @@ pub(crate) fn birth(file: &fs::Metadata) -> Option<u64> {
     let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
     Some(file.ino().rotate_left(32) ^ nanos(born)?)
 }
+
+/// The same, on a file system without birth times. It has the *generation* that each new inode gets.
+#[allow(unsafe_code)]
+pub(crate) fn handle(path: &Path) -> Option<Vec<u8>> {
+    #[repr(C)]
+    struct Handle {
+        length: u32,
+        kind: i32,
+        bytes: [u8; 128],
+    }
+    let path = CString::new(path.as_os_str().as_encoded_bytes()).ok()?;
+    let (mut it, mut mount) = (Handle { length: 128, kind: 0, bytes: [0; _] }, 0_i32);
+    let (call, from, flags) =
+        (libc::SYS_name_to_handle_at, libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
+    // SAFETY: `Handle` has the kernel's layout, and as much room as it says.
+    let result =
+        unsafe { libc::syscall(call, from, path.as_ptr(), &raw mut it, &raw mut mount, flags) };
+    it.bytes.get(..it.length as usize).filter(|_| result == 0).map(<[u8]>::to_vec)
+}
+
 /// Which file this is, or has taken the place of. `read` gets its [`STANDS_FOR`].
 pub(super) fn identity(
     file: &fs::Metadata,

@@ -96,6 +96,7 @@ fn sample() -> Memo {
         replaced: (tip(100), 106),
         level_number: 107,
         growth: None,
+        is_old: false,
         unlogged: postcard::to_stdvec(&unlogged).unwrap(),
         sent: tip(111),
         unsure: tip(117),

@@ -12,7 +12,8 @@ use super::state::Versions;
 
 /// Whether the memo proves that the store has every write that was answered.
 pub(super) fn has_all_answered(copy: Option<&Memo>, store: &Recovered) -> Result<bool, OpenError> {
-    let Some(copy) = copy.filter(|_| store.contents.note(MEMO_IS_LATE).is_empty()) else {
+    let Some(copy) = copy.filter(|it| it.is_last() && store.contents.note(MEMO_IS_LATE).is_empty())
+    else {
         return Ok(false);
     };
     if store.doubts.has_named_commit {

@@ -66,7 +66,7 @@ impl Versions {
 
     /// At a start.
     pub(crate) fn check_copy(&mut self, copy: Option<&[u8]>) {
-        self.memo_mut().check_copy(copy.map(|it| memo_in_copy(it).is_some()));
+        self.memo_mut().check_copy(copy.map(|it| memo_in_copy(it).is_some_and(|it| it.is_last())));
     }
 
     pub(super) fn inherit_memo(&mut self, old: &mut Versions) {

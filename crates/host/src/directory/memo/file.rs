@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writing};
 use twinvol_mirror::{Node, SaveId};
 
-use super::reading::{may_lack_last_save, read, replace_bad_sectors};
+use super::reading::{marked_if_old, may_lack_last_save, read, replace_bad_sectors};
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, is_from, touched, written_at};
 use super::word::Word;
@@ -22,6 +22,8 @@ use crate::units::unix_time;
 /// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
 /// [`birth`], so it says nothing of a copy.
 const IN_DOUBT: &str = "user.twinvol.in_doubt";
+/// Another, with the time at which it was made anew. Not every file system has birth times.
+const RENEWED: &str = "user.twinvol.renewed";
 
 pub struct MemoFile {
     path: Arc<Path>,
@@ -61,6 +63,11 @@ impl MemoFile {
         }
         let newest = found.newest().map(|newest| newest.sequence);
         let touched_at = newest.and_then(|sequence| unexplained_change(&path, sequence));
+        let in_file = found.newest().map(|it| marked_if_old(&path, it.sequence, it.memo.to_vec()));
+        let is_old = found.newest().map(|it| it.memo) != in_file.as_deref();
+        if is_old {
+            log!("WARNING: {} is damaged or a backup, and may lack its last saves", path.display());
+        }
         if !reading.unreadable.is_empty() {
             log!("WARNING: cannot read all of {}; check its disk", path.display());
             let _or_saves_fail_and_say_so = replace_bad_sectors(&path, &reading);
@@ -76,8 +83,10 @@ impl MemoFile {
                 log!("WARNING: cannot make {} anew: {error:#}", path.display());
             }
         }
-        let (late, trusted) =
-            (newest.and(late_memo(&path)), newest.filter(|_| touched_at.is_none() && !is_lost));
+        let (late, trusted) = (
+            newest.and(late_memo(&path)),
+            newest.filter(|_| touched_at.is_none() && !is_lost && !is_old),
+        );
         let stamp = Stamp::beside(&path);
         let is_stamped = |sequence| {
             stamp.as_ref().is_some_and(|it| it.is_untouched && !it.is_open && it.is_by(sequence))
@@ -104,8 +113,8 @@ impl MemoFile {
         let is_in_file = late.as_ref().is_none_or(|late| memo.take_in(late).is_ok());
         let is_taken_over = trusted.is_some() && is_stamped && is_in_file;
         memo.word.take_if(|_| is_taken_over).into_iter().for_each(Word::remove);
-        let found = if is_lost { Found::Damaged } else { found };
-        Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
+        let in_file = if is_lost || found == Found::Damaged { Some(Vec::new()) } else { in_file };
+        Ok((memo, late.or(in_file)))
     }
 
     /// Saves the late memo that the last daemon left.
@@ -125,8 +134,9 @@ impl MemoFile {
     /// The memo that was last saved, if there is one that can be read. It writes nothing.
     pub fn peek(path: PathBuf) -> Option<Vec<u8>> {
         let reading = read(&path).ok().filter(|it| !may_lack_last_save(&path, it))?;
-        let in_file = Found::in_file(&reading.bytes).newest()?.memo.to_vec();
-        late_memo(&path).or(Some(in_file))
+        let newest = Found::in_file(&reading.bytes).newest()?;
+        late_memo(&path)
+            .or_else(|| Some(marked_if_old(&path, newest.sequence, newest.memo.to_vec())))
     }
 
     /// When something else wrote to the file, if that was after its last save. The whole directory
@@ -154,8 +164,10 @@ impl MemoFile {
 
     /// Its last save is known to be the latest that there has been, so the stamp may say so again.
     pub(crate) fn vouch_for(path: &Path) {
-        let _or_it_passes_for_a_backup =
-            last_sequence(path).map(|sequence| set_stamp(path, sequence, &Turn::default()));
+        let is_whole = |&last: &u64| Stamp::beside(path).is_none_or(|it| !it.is_beyond(last));
+        let _or_it_passes_for_a_backup = last_sequence(path)
+            .filter(is_whole)
+            .map(|sequence| set_stamp(path, sequence, &Turn::default()));
     }
 
     /// Comes before a start changes anything. A memo of another version may name losses and fences.
@@ -175,14 +187,20 @@ impl MemoFile {
     /// See [`Config::memo_born`](twinvol_mirror::Config::memo_born).
     pub fn born_unix_millis(&self) -> Option<u64> {
         let born = || self.path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok();
-        born().max(self.touched_at)?.as_millis().try_into().ok()
+        let renewed = || self.attribute(RENEWED).map(Duration::from_secs);
+        born().or_else(renewed).max(self.touched_at)?.as_millis().try_into().ok()
     }
 
     /// See [`Config::memo_may_be_own`](twinvol_mirror::Config::memo_may_be_own).
     pub fn may_be_own(&self) -> bool {
-        let mut mark = [0; size_of::<u64>()];
-        rustix::fs::getxattr(&*self.path, IN_DOUBT, &mut mark) == Ok(size_of::<u64>())
-            && self.path.metadata().is_ok_and(|it| birth(&it) == Some(u64::from_le_bytes(mark)))
+        let mark = self.attribute(IN_DOUBT);
+        mark.is_some() && self.path.metadata().is_ok_and(|it| birth(&it) == mark)
+    }
+
+    fn attribute(&self, name: &str) -> Option<u64> {
+        let mut bytes = [0; size_of::<u64>()];
+        let length = rustix::fs::getxattr(&*self.path, name, &mut bytes);
+        (length == Ok(bytes.len())).then_some(u64::from_le_bytes(bytes))
     }
 
     /// Whether the next start would take the file for a backup, as after a `chown`. A write ends that.
@@ -310,9 +328,13 @@ fn renew(path: &Path, contents: &[u8], is_in_doubt: bool) -> Result<()> {
             file.write_all_at(page, at)?;
         }
         let _only_root_may = fchown(&file, Some(old.uid()), Some(old.gid()));
-        if let Some(own) = birth(&file.metadata()?).filter(|_| is_in_doubt) {
-            let _or_it_passes_for_a_backup =
-                rustix::fs::fsetxattr(&file, IN_DOUBT, &own.to_le_bytes(), XattrFlags::empty());
+        let mark = match birth(&file.metadata()?) {
+            Some(own) => is_in_doubt.then_some((IN_DOUBT, own)),
+            None => Some((RENEWED, unix_time().as_secs())),
+        };
+        if let Some((name, value)) = mark {
+            let _not_every_file_system_can =
+                rustix::fs::fsetxattr(&file, name, &value.to_le_bytes(), XattrFlags::empty());
         }
         file.set_modified(old.modified()?)?;
         file.sync_all()?;

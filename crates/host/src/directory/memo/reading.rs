@@ -7,8 +7,11 @@ use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Reading};
+use twinvol_mirror::Node;
 
 use super::stamp::Stamp;
+use super::times::{exact_time_of, is_after};
+use crate::disk::changed_at;
 
 /// Empty if there is no file.
 pub(super) fn read(path: &Path) -> io::Result<Reading> {
@@ -32,6 +35,17 @@ pub(super) fn may_lack_last_save(path: &Path, reading: &Reading) -> bool {
     let sequence = Found::in_file(&reading.bytes).newest().map(|it| it.sequence);
     let vouches = |(stamp, sequence): (Stamp, u64)| stamp.is_untouched && stamp.is_by(sequence);
     reading.may_hide_a_later_save() && !Stamp::beside(path).zip(sequence).is_some_and(vouches)
+}
+
+/// Marks the memo with that sequence if the stamp shows that it may not be the last. A file that was
+/// changed after that save needs no mark, since it counts as a backup.
+pub(super) fn marked_if_old(path: &Path, sequence: u64, memo: Vec<u8>) -> Vec<u8> {
+    // A save gives no time just after the clock has been set back, when the floor is out of date.
+    let is_old = |it: Stamp| {
+        it.is_beyond(sequence) || (it.is_below_floor && exact_time_of(sequence).is_some())
+    };
+    let is_backup = path.metadata().is_ok_and(|it| is_after(changed_at(&it), sequence));
+    if Stamp::beside(path).is_some_and(is_old) && !is_backup { Node::old_memo(&memo) } else { memo }
 }
 
 /// A write of a part of a page would have to read the rest. One of all of it has the disk replace the sector.

@@ -1,9 +1,12 @@
 //! The stamp's file, and what it vouches for.
 //!
 //! ```text
-//! stamp: the save's time | when this line was written | the save's sequence
+//! stamp: the save's time | when this line was written | the save's sequence | the floor
 //!        20 digits each, with spaces between; times are in microseconds
 //! ```
+//!
+//! A power loss can take a file's times back, but not below the *floor*: a time of the stamp that has
+//! been synced. So a stamp that is older than its floor has been put back while the clock was behind.
 //!
 //! Release 0.2.0 may have left it *open*: with `open` in place of the sequence, and the name of a
 //! [`Word`] on a second line. It then vouches only with that word.
@@ -12,7 +15,7 @@ use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
@@ -24,10 +27,18 @@ use crate::disk::changed_at;
 use crate::units::unix_time;
 
 const OPEN: &str = "open";
+/// A new floor costs one more sync, which waits for the file system's journal.
+const FLOOR_LASTS: Duration = Duration::from_secs(10);
 
 /// Held while the memo or its stamp is changed, but not for a save's syncs. A call that the file system
 /// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
-pub(super) type Turn = Mutex<()>;
+pub(super) type Turn = Mutex<Floor>;
+
+#[derive(Default)]
+pub(super) struct Floor {
+    time: Duration,
+    synced: Option<Instant>,
+}
 
 pub(super) fn stamp_of(memo: &Path) -> PathBuf {
     beside(memo, MEMO_STAMP)
@@ -59,15 +70,28 @@ fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
 pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
     let stamp =
         open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
-    let (time, held) = (time_of(sequence), turn.lock());
+    let floor = || turn.lock().expect("nothing panics with it");
+    let mut written = write_line(&stamp, sequence, &floor());
+    if floor().synced.is_none_or(|at| at.elapsed() >= FLOOR_LASTS) {
+        let time = changed_at(&stamp.metadata()?);
+        stamp.sync_all()?;
+        *floor() = Floor { time, synced: Some(Instant::now()) };
+        written = write_line(&stamp, sequence, &floor());
+    }
+    // Only the line must be durable, so as a rule this waits for no journal.
+    stamp.sync_data().and(written)
+}
+
+fn write_line(stamp: &File, sequence: u64, floor: &Floor) -> std::io::Result<()> {
+    let time = time_of(sequence);
     // A stall that has begun already is waited out here, so that the line does not land late.
     let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
-    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
+    let [saved, now, floor] = [time, unix_time(), floor.time].map(|it| it.as_micros());
+    // The clock may have been set back.
+    let floor = if floor <= now { floor } else { 0 };
+    let line = format!("{saved:020} {now:020} {sequence:020} {floor:020}\n");
     let written = stamp.write_all_at(line.as_bytes(), 0);
-    let dated = stamp.set_modified(UNIX_EPOCH + time);
-    drop(held);
-    // Only the line must be durable, so as a rule this waits for no journal.
-    stamp.sync_data().and(written).and(dated)
+    written.and(stamp.set_modified(UNIX_EPOCH + time))
 }
 
 pub(super) struct Stamp {
@@ -82,6 +106,7 @@ pub(super) struct Stamp {
     dated: Duration,
     /// Nothing has changed the file since its line was written.
     pub(super) is_untouched: bool,
+    pub(super) is_below_floor: bool,
 }
 
 impl Stamp {
@@ -105,7 +130,15 @@ impl Stamp {
             number => (false, Some(number.parse().ok()?)),
         };
         let is_untouched = is_from(&found, written);
-        Some(Stamp { saved, sequence, is_open, word, dated: written_at(&found)?, is_untouched })
+        let floor = fields.next().and_then(time).filter(|&it| it <= written);
+        let is_below_floor = floor.is_some_and(|it| changed_at(&found) + SLACK < it);
+        let dated = written_at(&found)?;
+        Some(Stamp { saved, sequence, is_open, word, dated, is_untouched, is_below_floor })
+    }
+
+    /// Whether a save after the one with that sequence has been durable. A damaged line shows nothing.
+    pub(super) fn is_beyond(&self, sequence: u64) -> bool {
+        !self.is_open && self.sequence.is_some_and(|it| it > sequence && time_of(it) == self.saved)
     }
 
     /// Whether it knows of no later save than the one with that sequence.

@@ -22,7 +22,7 @@ pub(super) fn time_of(sequence: u64) -> Duration {
     Duration::from_micros(sequence / TICKS)
 }
 
-fn exact_time_of(sequence: u64) -> Option<Duration> {
+pub(super) fn exact_time_of(sequence: u64) -> Option<Duration> {
     (sequence >= FIRST_TIME && sequence.is_multiple_of(TICKS)).then(|| time_of(sequence))
 }
 

@@ -140,6 +140,26 @@ fn a_backup_that_is_put_back_while_the_clock_is_far_behind_is_told_by_that() {
     assert!(MemoFile::open(path).unwrap().0.touched_at.is_some());
 }
 
+/// K16. Both files are as a clock that is a minute ahead has left them.
+#[test]
+fn a_backup_that_is_put_back_while_the_clock_is_a_minute_behind_does_not_pass_for_the_last_save() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    file.save(b"backup").unwrap();
+    assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"backup");
+    let (minute, mut saver) = (60_000_000, Saver::new(file.found()));
+    saver.save(SaveId(1), "backup".into());
+    file.sequence += minute * TICKS - 1;
+    file.write_slot(&mut saver.begin_write().unwrap()).unwrap();
+    let line = fs::read_to_string(stamp_of(&path)).unwrap();
+    let fields = line.split_whitespace().zip([1, 1, TICKS, 1]);
+    let later = fields.map(|(it, unit)| (it.parse::<u64>().unwrap() + minute * unit).to_string());
+    fs::write(stamp_of(&path), Vec::from_iter(later).join(" ")).unwrap();
+    assert_ne!(MemoFile::peek(path.clone()).unwrap(), b"backup");
+    assert_ne!(MemoFile::open(path).unwrap().1.unwrap(), b"backup");
+}
+
 #[test]
 fn a_start_makes_a_stamp_for_its_first_save_to_be_torn_beside() {
     let directory = tempfile::tempdir().unwrap();
