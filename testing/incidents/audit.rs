@@ -297,6 +297,49 @@ fn decisions_that_wait_for_the_log_outlast_the_data_disk() {
     assert_one(&settled(&pair.a), "resolve", json!({ "asker": root_for("alice", "a") }));
 }
 
+#[test]
+fn decisions_outlast_the_daemon_while_neither_the_log_nor_the_data_disk_can_be_written() {
+    decide_with_nowhere_to_log(1);
+}
+
+#[test]
+#[should_panic(expected = "expected one evict")]
+fn a_ninth_decision_outlasts_the_daemon_too() {
+    decide_with_nowhere_to_log(8);
+}
+
+fn decide_with_nowhere_to_log(settings: u8) {
+    let pair = Servers::start(depot().config("access = 'exclusive'"));
+    let (log, aside) = (log_file(&pair.a), pair.a.settings.dir.join("aside"));
+    settled(&pair.a);
+    fs::rename(&log, &aside).unwrap();
+    fs::create_dir(&log).unwrap();
+    (1..=settings).for_each(|it| drop(pair.a.run("set", &[&format!("reserve={it}%")]).ok()));
+    pair.fail_disk(Side::A);
+    let mut holder = pair.a.client();
+    Record::default().try_write(&mut holder, 0..1).unwrap();
+    sudo(&pair.a, "alice", "hold", &["--release"]);
+
+    pair.a.kill();
+    pair.fit_new_disk(Side::A);
+    fs::remove_dir(&log).unwrap();
+    fs::rename(&aside, &log).unwrap();
+    pair.a.start();
+    let audit = settled(&pair.a);
+    assert_one(&audit, "evict", json!({ "asker": root_for("alice", "a") }));
+    assert_one(&audit, "setting", json!({ "new": "1%" }));
+}
+
+#[test]
+fn a_setting_that_is_changed_while_the_data_disk_is_out_is_logged() {
+    let pair = Servers::start(depot());
+    pair.fail_disk(Side::A);
+    pair.a.run("set", &["reserve=5%"]).ok();
+    pair.fit_new_disk(Side::A);
+    pair.a.run("attach", &[]).ok();
+    assert_one(&settled(&pair.a), "setting", json!({ "key": "reserve" }));
+}
+
 /// How often the log of `b` has a release that waited in its memo while its data disk was restored.
 fn releases_after_a_restore(tries_empty_disk: bool) -> usize {
     let pair = depot().cuttable().start();

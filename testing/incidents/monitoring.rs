@@ -65,7 +65,7 @@ fn status_and_health_tell_each_state_and_what_to_do() {
     let behind = assert_health(
         &pair.b,
         "ERR",
-        &["WRITES_OUT_OF_REACH", "REPLICA_HELD", "SERVING_OLD_IMAGE"],
+        &["WRITES_OUT_OF_REACH", "SERVING_OLD_IMAGE", "REPLICA_HELD"],
     );
     assert_mentions(&behind, "only part of");
     Record::written(&pair.b, 0..1);

@@ -138,6 +138,25 @@ fn the_way_to_the_disks_changes_under_load_and_a_crash_then_loses_nothing() {
 }
 
 #[test]
+fn a_change_while_the_daemon_is_stopped_is_audited_once_at_its_next_start() {
+    let pair = depot().start();
+    let (a, audited) = (&pair.a, pair.a.settings.dir.join("audited"));
+    a.stop();
+    let before = fs::read(&audited).unwrap_or_default();
+    a.run("set", &["reserve=5%"]).ok();
+    for restart in 0..3 {
+        a.start();
+        a.run("set", &[&format!("hold_grace={}s", 20 + restart)]).ok();
+        assert_one(&settled(a), "setting", json!({"key": "reserve", "old": null, "new": "5%"}));
+        a.kill();
+        if restart == 1 {
+            // As if it had been killed just after the log had taken the entry.
+            fs::write(&audited, &before).unwrap();
+        }
+    }
+}
+
+#[test]
 fn fleet_set_reaches_both_nodes_by_an_inventory_from_before_two_rotations() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());

@@ -175,6 +175,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     let roster = Roster::new(&directory.key()?, &settings.operators)?;
+    control::settings::audit_changes_since_last_run(&handle)?;
     listening::open_all(&settings, nbd_listens, &handle, &roster)?;
     if directory.invitation().is_some() {
         control::settings::reload_soon(handle.clone(), roster.clone())?;

@@ -64,11 +64,11 @@ impl Condition {
         self.described().1
     }
 
-    /// `Err` will not end by itself or with the link's return, or cannot be known to.
+    /// `Err` lacks writes, or is not known to end by itself or with the link's return.
     pub fn health(self) -> Health {
         match self {
             Condition::Connected => Health::Ok,
-            worse if worse <= Condition::Unreachable => Health::Err,
+            worse if worse <= Condition::Behind => Health::Err,
             _ => Health::Warn,
         }
     }

@@ -46,15 +46,46 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
             Settings { trusted_keys, operators, ..in_effect.0.clone() }
         }
     };
-    let (old, known) = (values(&in_effect.0, in_effect.1)?, values(&settings, key.public())?);
+    let (old, new) = (values(&in_effect.0, in_effect.1)?, values(&settings, key.public())?);
     *in_effect = (settings, key.public());
-    let changed = changed_keys(&old, &known);
-    for key in &changed {
-        let [old, new] = abridge([&old, &known].map(|it| it.get(key).map(String::as_str)));
-        let act = Act::Setting { asker: asker.cloned(), key: key.clone(), old, new };
+    audit_changes(handle, &old, new, asker).and(outcome)
+}
+
+fn audit_changes(handle: &Handle, old: &Values, new: Values, asker: Option<&Asker>) -> Result<()> {
+    if *old == new {
+        return Ok(());
+    }
+    for key in changed_keys(old, &new) {
+        let [old, new] = abridge([old, &new].map(|it| it.get(&key).map(String::as_str)));
+        let act = Act::Setting { asker: asker.cloned(), key, old, new };
         handle.tell(Call::AuditSetting(act.into()));
     }
-    if changed.is_empty() { outcome } else { handle.call(Call::AwaitLog).wait().and(outcome) }
+    handle.call(Call::AwaitLog).wait()?;
+    let directory = handle.directory.clone();
+    let _or_the_log_skips_the_repeats =
+        handle.apart.spawn("keys", move || directory.set_audited_values(&new)).wait();
+    Ok(())
+}
+
+/// The event loop does not run yet. No later change is audited before these.
+pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
+    let in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let new = values(&in_effect.0, in_effect.1)?;
+    match handle.directory.audited_values() {
+        // A full disk must not stop the start.
+        None => drop(handle.directory.set_audited_values(&new)),
+        Some(old) if old != new => {
+            let (handle, (locked, is_locked)) = (handle.clone(), mpsc::channel());
+            std::thread::Builder::new().name("settings".into()).spawn(move || {
+                let _first = handle.in_effect.lock();
+                locked.send(())?;
+                audit_changes(&handle, &old, new, None)
+            })?;
+            is_locked.recv()?;
+        }
+        Some(_) => {}
+    }
+    Ok(())
 }
 
 /// All or none.

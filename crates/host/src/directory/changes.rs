@@ -1,15 +1,15 @@
 //! Changing `twinvol.toml` by key, and telling what has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, fs};
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Value};
 
 use super::settings::{NbdAddress, Settings};
-use super::{Directory, SETTINGS};
+use super::{AUDITED, Directory, SETTINGS};
 
 /// The others could lock an operator out, open the volume to the network, or weaken a promise.
 const KEYS_FROM_AFAR: [&str; 13] = [
@@ -159,6 +159,15 @@ pub fn abridge(values: [Option<&str>; 2]) -> [Option<String>; 2] {
 pub struct Former(String);
 
 impl Directory {
+    /// `None` before the first start.
+    pub fn audited_values(&self) -> Option<Values> {
+        toml_edit::de::from_str(&fs::read_to_string(self.path.join(AUDITED)).ok()?).ok()
+    }
+
+    pub fn set_audited_values(&self, values: &Values) -> Result<()> {
+        self.replace(AUDITED, &toml_edit::ser::to_string(values)?, 0o600)
+    }
+
     /// What the settings would be.
     pub fn settings_with(&self, assignments: &[Assignment]) -> Result<Settings> {
         self.parse_settings(&assign(&self.settings_text()?, assignments)?)

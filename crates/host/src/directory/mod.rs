@@ -9,6 +9,7 @@
 //! data/          the store's files; appears whole or not at all
 //! data-mount     where the data disk is mounted, if the data has a disk of its own
 //! audit.log      what happened and who asked for it, hash-chained
+//! audited        the settings and the key as the audit log knows them
 //! memo           what the node must still know if `data/` is lost, missing or rolled back
 //! memo-stamp     names the memo's last durable save, and is dated as that
 //! stopped        how a clean stop left the files, until the next start
@@ -66,6 +67,7 @@ const SCRUB: &str = "scrub";
 const DATA: &str = "data";
 const DATA_MOUNT: &str = "data-mount";
 const AUDIT_LOG: &str = "audit.log";
+const AUDITED: &str = "audited";
 const MEMO: &str = "memo";
 const MEMO_STAMP: &str = "memo-stamp";
 const STOPPED: &str = "stopped";
@@ -173,7 +175,7 @@ impl Directory {
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [
             SETTINGS, KEY, NEXT_KEY, INVITATION, SUCCESSION, SCRUB, DATA, DATA_MOUNT, AUDIT_LOG,
-            MEMO, MEMO_STAMP, LOCK, CONTROL, BALLAST, STOPPED, SERVICE,
+            MEMO, MEMO_STAMP, LOCK, CONTROL, BALLAST, STOPPED, SERVICE, AUDITED,
         ];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))

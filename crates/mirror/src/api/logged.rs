@@ -19,12 +19,14 @@ pub struct Logged {
     settlements: BTreeMap<String, Act>,
     /// By their ids, the latest names of the snapshots that have not been released.
     snapshots: BTreeMap<String, String>,
+    /// The latest value of each that has changed.
+    settings: BTreeMap<String, Option<String>>,
 }
 
 impl Logged {
     /// The names of the only events that count here.
-    pub const EVENTS: [&str; 7] =
-        ["resolve", "release", "copy", "doubt_copy", "settle", "snapshot", "grow"];
+    pub const EVENTS: [&str; 8] =
+        ["resolve", "release", "copy", "doubt_copy", "settle", "snapshot", "grow", "setting"];
 
     /// Takes the log's next entry. False if that only repeats a decision.
     pub fn take(&mut self, act: &Act) -> bool {
@@ -45,6 +47,10 @@ impl Logged {
             }
             Act::Grow { asker, size_bytes, .. } => {
                 return self.sizes_bytes.insert(*size_bytes) || asker.is_some();
+            }
+            Act::Setting { asker, key, new, .. } => {
+                let last = self.settings.insert(key.clone(), new.clone());
+                return last.as_ref() != Some(new) || asker.is_some();
             }
             Act::Settle { copy, .. } => {
                 return self.settlements.insert(copy.clone(), act.clone()).as_ref() != Some(act);

@@ -92,14 +92,18 @@ impl Versions {
     /// Takes in what has waited for a commit to become durable.
     pub(super) fn follow_commits(&mut self) {
         self.memo_mut().follow_commits();
-        if !self.outbox.decisions(self.store.durable()).eq(&self.unlogged.deeds) {
+        if !self
+            .outbox
+            .decisions(self.store.durable(), self.memo().disk_is_out())
+            .eq(&self.unlogged.deeds)
+        {
             self.save_memo();
         }
     }
 
     /// Gives the memo its next number, and puts it in the open commit. Returns that, and the note.
     pub(super) fn number_memo(&mut self) -> (Ticket, Bytes) {
-        self.unlogged = self.outbox.unlogged(self.store.durable());
+        self.unlogged = self.outbox.unlogged(self.store.durable(), self.memo().disk_is_out());
         let unlogged = notes::encode(&self.unlogged).into();
         let bytes = Bytes::from(self.memo_mut().number_memo(unlogged));
         let (unsent, heard) = (self.memo().unsent().to_vec(), self.memo().heard().to_vec());
