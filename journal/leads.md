@@ -6,13 +6,11 @@ Seen once, in an independent test of the clients:
 
 - A 32 MiB read of `NAME.ro` through the peer got no answer in 60 s. The reader's node had a new disk, its resync was paused, the link carried 12 MB/s, and the peer was selling. The answer may block `Lane::Writes`, so that the seller leaves and the read begins again.
 - Beside a snapshot, a `NO_HOLE` zeroing of 128 MiB got ENOSPC where plain writes succeed (O73).
-- With one node in its inventory, `fleet set` changed half a pair, and exited 0.
-- A release plan made with `--copy`, and run with only `--plan`, was skipped with exit 0.
 - A round trip of 600 ms split a sound pair.
 
 From reading the operator's tools:
 
-- `import` sees a source in use only by `O_EXCL`, at opening. It takes a short device with no known layout, and `--size` skips the check of the length.
+- `import` takes a short device with no known layout, and `--size` skips the check of the length.
 - A snapshot named like a node may mean one thing to `mount`, and another to `release`.
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
 - An import reads the volume's size once, before its prompt.
@@ -30,7 +28,6 @@ From reading the core:
 - In the storm, a stall that ended a second before a split explains it.
 - `settle` once took a stale list after the copy was mounted again.
 - Fences go by the process id, so a forked worker may get back in.
-- After a lone `promote` in a cut, the fleet says `separated`, and the pair then diverges.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.

@@ -362,3 +362,14 @@ fn files_are_named_beside_an_encrypted_directory_and_a_very_deep_one() {
         assert_eq!(said, ["written /sales"]);
     }
 }
+
+#[test]
+fn a_saved_plan_releases_the_copy_that_was_named_for_it() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    diverge_by_turns(&pair, 1..2, 1..2);
+    let (id, plan) = (resolve_for_a(&pair), fleet.file("plan"));
+    let steps = fleet.json(&["release", "york", "--copy", &id, "--dry-run"]).1;
+    fs::write(&plan, steps.to_string()).unwrap();
+    assert_eq!(fleet.json(&["release", "--plan", text(&plan), "--yes"]).1[0]["outcome"], "done");
+}

@@ -515,8 +515,18 @@ fn a_promotion_in_a_cut_counts_as_that_sides_write() {
     pair.start();
     let condition = || fleet.json(&["status"]).1["pairs"][0]["condition"].clone();
     pair.b.run("promote", &["mon", "--yes"]).ok();
-    assert_ne!(condition(), "diverging");
+    assert_eq!(condition(), "diverging");
     Record::written(&pair.a, 20..30);
     assert_eq!(condition(), "diverging");
     assert_eq!(fleet.json(&["resolve", "--all", "--winner", "b", "--yes"]).0, 1);
+}
+
+#[test]
+fn a_setting_for_a_pair_that_has_one_node_in_the_inventory_is_not_called_done() {
+    let fleet = Fleet::new();
+    let _pair = fleet.enlist("york", depot());
+    let inventory = fs::read_to_string(fleet.file("inventory")).unwrap();
+    fs::write(fleet.file("inventory"), inventory.lines().next().unwrap()).unwrap();
+    let (code, steps) = fleet.json(&["set", "--all", "reserve=5%", "--yes"]);
+    assert_eq!((code, outcomes(&steps)), (1, "york done, york failed".into()));
 }

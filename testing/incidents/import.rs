@@ -246,15 +246,10 @@ fn another_backup_under_the_same_name_is_no_second_pass_but_a_disk_that_was_in_u
     }
     assert_equal(&tuesday, &copy_uri(&copy_of(&pair.a, "a")));
 
-    let script = format!(
-        "mkfs.ext4 -q ext4 16M; mkdir used; disk=$(losetup --show -f ext4); trap 'umount -q used || :; losetup -d $disk' EXIT
-        mount $disk used; {BINARY} import \"$0\" $disk --yes; touch used/sale; umount used; {BINARY} import \"$0\" $disk --yes"
+    with_a_disk(
+        &pair,
+        "mount $disk used; import $disk; touch used/sale; umount used; import $disk",
     );
-    run(tied_command("bash")
-        .args(["-ec", &script])
-        .arg(&pair.a.settings.dir)
-        .current_dir(pair.scratch()))
-    .ok();
     assert_eq!(pair.a.copies().len(), 2);
 }
 
@@ -363,4 +358,51 @@ fn an_import_in_a_cut_closes_the_clients_of_a_node_whose_disk_is_out() {
     pair.link().heal();
     pair.b.wait_until("it serves", twinvol_rig::PATIENCE, |it| it["serving_through_peer"] == true);
     assert!(till.read(0, 4).is_err());
+}
+
+#[test]
+fn a_client_that_came_while_the_fetching_of_an_import_was_cut_is_closed() {
+    let pair = depot().cuttable().size_bytes(SMALL).config("access = 'shared'").start();
+    Record::written(&pair.a, 0..10);
+    pair.separate();
+    wait_for_clients(&pair.a, &[]);
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    pair.separate();
+    let mut till = pair.b.client();
+    till.read(0, 512).unwrap();
+    pair.limit_resync(RESUME);
+    pair.rejoin("connected");
+    assert!(till.read(0, 512).is_err());
+}
+
+/// `$disk` is a loop device on the file `ext4`, and `import` takes a source to `a`. Returns all output.
+fn with_a_disk(pair: &Pair, script: &str) -> String {
+    let script = format!(
+        "mkfs.ext4 -q ext4 16M; mkdir -p used; disk=$(losetup --show -f ext4); trap 'umount -q used || :; losetup -d $disk; rm ext4' EXIT
+        import() {{ {BINARY} import ./a $1 --yes 2>&1; }}; {script}"
+    );
+    run(tied_command("bash").args(["-ec", &script]).current_dir(pair.scratch())).ok()
+}
+
+#[test]
+fn a_guests_disk_and_a_mounted_image_are_said_to_be_in_use() {
+    let pair = depot().size_bytes(SMALL).start();
+    let guest = "coproc qemu-io -f raw $disk; read -n 1 -u $COPROC; import $disk; kill $COPROC_PID";
+    for script in [guest, "mount $disk used; import ext4"] {
+        assert_mentions(&with_a_disk(&pair, script), "is in use");
+    }
+    assert!(!with_a_disk(&pair, "import ext4; import $disk").contains("is in use"));
+}
+
+#[test]
+fn a_final_pass_that_finds_nothing_to_write_is_kept_by_the_next_import() {
+    let pair = depot().size_bytes(SMALL).start();
+    with_a_disk(
+        &pair,
+        "mount -o ro $disk used; import $disk; umount used; import $disk | grep already
+        mount $disk used; touch used/sale; umount used; import $disk",
+    );
+    assert_eq!(pair.a.copies().len(), 1);
 }

@@ -280,8 +280,13 @@ fn a_stopped_nodes_increment_has_swept_data_that_the_older_snapshot_had_overwrit
 
 /// Starts `b` with the disk of another depot, on which that script has run.
 fn with_a_foreign_disk(script: &str) -> Depot {
-    let (depot, other) = (Depot::new(), Depot::new());
+    let other = Depot::new();
     other.run(script).ok();
+    with_the_disk_of(&other)
+}
+
+fn with_the_disk_of(other: &Depot) -> Depot {
+    let depot = Depot::new();
     other.pair.b.stop();
     depot.pair.b.stop();
     depot.run(&format!("rm -r b/data; mv {} b", text(&data_dir(&other.pair.b)))).ok();
@@ -292,7 +297,11 @@ fn with_a_foreign_disk(script: &str) -> Depot {
 
 #[test]
 fn another_depots_grown_disk_does_not_grow_this_volume() {
-    let depot = with_a_foreign_disk("a grow 32MiB");
+    assert_does_not_grow(&with_a_foreign_disk("a grow 32MiB"));
+}
+
+#[track_caller]
+fn assert_does_not_grow(depot: &Depot) {
     depot.pair.b.stop();
     depot.run("rm -r b/data").ok();
     depot.pair.b.start();
@@ -333,4 +342,54 @@ fn the_manuals_check_fails_on_a_chain_that_a_pipe_has_spoilt() {
     depot.run("a export - | cat >mon.img; qemu-img convert -O raw tue.qcow2 depot.img").ok();
     assert!(!depot.run(recipe("cmp")).succeeded());
     assert_mentions(&depot.run("a snapshots").ok(), "mon");
+}
+
+#[test]
+fn a_name_that_both_sides_used_needs_its_backup_at_hand_to_say_which_is_meant() {
+    let mut depot = Depot::new();
+    let mut till = depot.pair.a.client();
+    depot.sell(&mut till);
+    depot.pair.separate();
+    depot.sell(&mut till);
+    depot.run("a snapshot tue; b snapshot tue").ok();
+    depot.pair.rejoin("connected");
+    assert_mentions(&depot.run("a export --since tue wed.qcow2").refused(), "tue~a");
+    assert_mentions(
+        &depot.run("a export --since tue~b wed.qcow2 2>&1 --salvage").ok(),
+        "/tue.qcow2",
+    );
+}
+
+#[test]
+fn a_reader_does_not_make_a_former_seller_give_backups() {
+    let pair = depot().cuttable().config("access = 'shared'").start();
+    pair.separate();
+    Record::written(&pair.a, 0..1);
+    pair.a.stop();
+    pair.a.start();
+    let _reader = pair.a.reader();
+    on(&pair, &pair.a, "a export new.img").refused();
+    let mut till = pair.a.client();
+    till.write(0, b"sale").unwrap();
+    on(&pair, &pair.a, "a export new.img").ok();
+}
+
+#[test]
+fn a_missing_night_is_seen_beside_compressed_backups_and_its_own_log() {
+    let depot = Depot::new();
+    depot.run(&format!("{MONDAY}; zstd -q --rm mon.img; a snapshot tue")).ok();
+    for before in ["true", "touch tue.qcow2.log"] {
+        let export = depot.run(&format!("{before}; a export --since tue wed.qcow2"));
+        assert_mentions(&export.refused(), "may never have been made");
+    }
+}
+
+#[test]
+fn another_depots_half_filled_disk_does_not_grow_this_volume() {
+    let mut other = Depot::new();
+    other.run("a grow 32MiB; a resync --pause").ok();
+    other.pair.replace_disk(Side::B);
+    other.pair.b.start();
+    other.pair.b.wait_for("resyncing");
+    assert_does_not_grow(&with_the_disk_of(&other));
 }

@@ -125,13 +125,12 @@ impl From<Condition> for &str {
     }
 }
 
-/// They are cut off from each other, and both have written.
+/// They are cut off from each other, and both have written or either has promoted.
 pub(super) fn are_diverging(nodes: &[&Report]) -> bool {
-    let has_written_alone = |node: &&Report| {
-        node.status.state == State::Separated
-            && (node.status.changed_blocks > 0 || node.status.promoted)
-    };
-    nodes.len() == 2 && nodes.iter().all(has_written_alone)
+    let both = || nodes.iter().map(|node| &node.status);
+    nodes.len() == 2
+        && both().all(|it| it.state == State::Separated)
+        && (both().all(|it| it.changed_blocks > 0) || both().any(|it| it.promoted))
 }
 
 pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {

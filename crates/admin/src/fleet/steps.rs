@@ -203,7 +203,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
 pub fn plan_releases(
     pairs: &[Pair],
     is_by_age: bool,
-    is_by_name: bool,
+    is_named: impl Fn(&Pair, &CopyReport) -> bool,
     is_wanted: impl Fn(&Pair, &CopyReport) -> bool,
 ) -> Vec<Step> {
     let mut steps = Vec::new();
@@ -223,7 +223,7 @@ pub fn plan_releases(
             steps.push(Step::none(&pair.pair, outcome, detail));
         } else {
             steps.extend(copies.into_iter().map(|copy| {
-                if is_by_name || copy.in_flight || copy.settled.is_some() {
+                if is_named(pair, copy) || copy.in_flight || copy.settled.is_some() {
                     return release(pair, copy);
                 }
                 let detail = format!("copy {} is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy", copy.id);
@@ -244,6 +244,10 @@ pub fn plan_settings(pairs: &[Pair], assignments: &[Assignment]) -> Vec<Step> {
             let order = (node.clone(), Query::Set(assignments.to_vec()));
             steps.push(Step::planned(&pair.pair, action, "with no restart".into(), order));
         }
+        if pair.nodes.len() < 2 {
+            let reason = "its other node is not in the inventory; add it, and run this again";
+            steps.push(Step::none(&pair.pair, Outcome::Failed, reason));
+        }
         steps.extend(pair.nodes.iter().filter_map(|node| {
             let reason = format!("{}: {}", node.name(), node.error.as_ref()?);
             Some(Step::none(&pair.pair, Outcome::Failed, reason))
@@ -262,8 +266,22 @@ pub fn unknown_copies(pairs: &[Pair], ids: &[CopyId]) -> Vec<Step> {
     ids.iter().map(CopyId::to_string).filter(|id| !is_held(id)).map(failure).collect()
 }
 
+fn destruction_of(copy: &CopyReport) -> String {
+    format!("destroy copy {}", copy.id)
+}
+
+pub fn plans_release(saved: &[Step], pair: &Pair, copy: &CopyReport) -> bool {
+    is_planned(saved, &pair.pair, Some(&destruction_of(copy)))
+}
+
+fn is_planned(saved: &[Step], pair: &str, action: Option<&String>) -> bool {
+    saved
+        .iter()
+        .any(|it| (it.outcome, &*it.pair, it.action.as_ref()) == (Outcome::Planned, pair, action))
+}
+
 fn release(pair: &Pair, copy: &CopyReport) -> Step {
-    let action = format!("destroy copy {}", copy.id);
+    let action = destruction_of(copy);
     let able = pair.answering().find(|(_, report)| {
         (report.status.linked || copy.in_flight)
             && report.copies.iter().any(|held| held.id == copy.id)
@@ -286,10 +304,7 @@ fn release(pair: &Pair, copy: &CopyReport) -> Step {
 /// Leaves planned only what an earlier dry run planned too.
 pub fn keep_to(steps: &mut [Step], saved: &[Step]) {
     for step in steps.iter_mut().filter(|step| step.outcome == Outcome::Planned) {
-        let is_same = |shown: &Step| {
-            (shown.outcome, &shown.pair, &shown.action) == (step.outcome, &step.pair, &step.action)
-        };
-        if !saved.iter().any(is_same) {
+        if !is_planned(saved, &step.pair, step.action.as_ref()) {
             (step.outcome, step.order) = (Outcome::Skipped, None);
             step.detail = "the saved plan does not have this; make a new one to include it".into();
         }

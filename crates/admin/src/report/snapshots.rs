@@ -62,7 +62,7 @@ impl SnapshotReport {
     }
 
     /// The full name of the one that a backup job means. In a cut the job takes a name on both nodes,
-    /// if the first that it tries refuses backups. Only the other's snapshot was backed up.
+    /// if the first that it tries refuses backups. The other's snapshot is then the likelier one.
     pub fn name_in_backups<'a>(all: &'a [SnapshotReport], name: &'a str) -> &'a str {
         let namesakes = all.iter().filter(|it| it.name.split('~').next() == Some(name));
         match Vec::from_iter(namesakes.filter(|it| it.flaw.is_none()))[..] {

@@ -465,6 +465,10 @@ impl Hold {
         self.admitted().count().try_into().unwrap_or(u32::MAX)
     }
 
+    pub(crate) fn writing_clients(&self) -> u32 {
+        self.admitted().filter(|it| it.has_written).count().try_into().unwrap_or(u32::MAX)
+    }
+
     /// The holders first.
     pub(crate) fn describe(&self, node: &str) -> Vec<ClientInfo> {
         let holders = self.with_role(Role::Holder).map(|known| (&known.client, true));

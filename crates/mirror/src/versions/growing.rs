@@ -39,9 +39,14 @@ impl Versions {
         }
     }
 
-    /// For the memo. An outdated disk may be another volume's, so its size is not taken for this one's.
+    /// An outdated or half-filled disk may be another volume's, and so may the size that it came with.
+    pub(super) fn has_own_size(&self) -> bool {
+        self.has_grown || !(self.memo().lacks_watermark() || self.ledger.empty)
+    }
+
+    /// For the memo.
     pub(super) fn growth_to_note(&mut self) -> Option<[u32; 2]> {
-        if !self.memo().lacks_watermark() || self.ledger.empty {
+        if self.has_own_size() {
             self.noted_growth = self.sizes.first_blocks.map(|first| [first, self.volume_blocks]);
         }
         self.noted_growth
@@ -64,6 +69,7 @@ impl Versions {
         let copies = self.catalogue.copies().iter().map(|it| (fingerprint(&it.listing), old));
         self.learn_sizes(&Sizes { first_blocks: Some(old), copies: copies.collect() });
         self.store.grow(blocks);
+        self.has_grown = true;
         self.volume_blocks = blocks;
         self.save_memo();
         let size_bytes = self.size_bytes();

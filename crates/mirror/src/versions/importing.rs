@@ -34,6 +34,9 @@ impl Versions {
     ) -> Imported {
         let copy =
             (changed_blocks > 0).then(|| self.switch_to_draft(draft, identity, in_use)).flatten();
+        if let Some((Some(_), tip)) = self.last_import().filter(|_| !in_use) {
+            notes::save(&mut self.store, IMPORT, &(None::<u64>, &tip));
+        }
         let (source, name) = (plain(&source), copy.map(|id| id.to_string()));
         self.audit(Act::Import { asker, source, bytes, in_use, changed_blocks, copy: name });
         Imported { changed_blocks, copy }
@@ -83,6 +86,10 @@ impl Versions {
 
     /// Whether the peer's volume has an import that this node's clients have yet to be served from.
     pub(crate) fn is_import_news(&self, peers_tip: &Tip) -> bool {
+        // In a cut they are served from the volume, however much of the import has arrived.
+        if !self.is_outdated() && !self.memo().disk_is_out() {
+            return self.has_peer_imported_since(self.tip(), peers_tip);
+        }
         let served = self.watermark().union(self.replica_tip().unwrap_or(self.tip()));
         self.has_peer_imported_since(&served.union(self.tip()), peers_tip)
     }

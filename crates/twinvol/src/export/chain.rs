@@ -108,6 +108,8 @@ pub(super) fn is_at_hand(file: &Path, label: &Label) -> bool {
 
 fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
     const ENDINGS: [&str; 3] = [".qcow2", ".img", ".raw"];
+    const PACKINGS: [&str; 11] =
+        ["zst", "gz", "xz", "bz2", "lz4", "lzo", "zip", "7z", "gpg", "age", "enc"];
     let file = &image.args.file;
     // It may have been backed up before it met its namesake.
     let first_name = snapshot.split('~').next().unwrap_or(snapshot);
@@ -118,12 +120,14 @@ fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
     let newest = likely.iter().filter(|it| written(it).is_some()).max_by_key(written);
     let others = file.with_file_name(".").read_dir().into_iter().flatten().flatten();
     let others = others.filter(|it| !is_same(&it.path(), file));
-    let others = Vec::from_iter(others.map(|it| it.file_name().to_string_lossy().into_owned()));
-    let is_packed = |name: &&String| {
-        let mut endings = others.iter().filter_map(|it| it.strip_prefix(*name)?.strip_prefix('.'));
-        endings.any(|it| !it.starts_with("partial-"))
+    let unpacked = |mut name: PathBuf| {
+        while name.extension().is_some_and(|ending| PACKINGS.iter().any(|it| ending == *it)) {
+            name.set_extension("");
+        }
+        name.to_string_lossy().into_owned()
     };
-    if let Some(found) = newest.or_else(|| likely.iter().find(is_packed)) {
+    let others = Vec::from_iter(others.map(|it| unpacked(it.file_name().into())));
+    if let Some(found) = newest.or_else(|| likely.iter().find(|it| others.contains(it))) {
         return Ok(found.clone());
     }
     ensure!(
@@ -132,7 +136,7 @@ fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
          {REMEDY}",
         file.display()
     );
-    Ok(format!("{snapshot}{}", ENDINGS[0]))
+    Ok(format!("{first_name}{}", ENDINGS[0]))
 }
 
 fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {

@@ -71,6 +71,9 @@ fn choose<'a>(
     let label = since.map(|since| chain::label(image, snapshot, since, read)).transpose()?;
     // A backup of that name that cannot be checked may be of the other node's snapshot.
     let is_checked = label.as_ref().is_some_and(|it| chain::is_at_hand(&image.args.file, it));
+    if let Some(name) = image.args.since.as_ref().filter(|_| !is_checked) {
+        SnapshotReport::named(all, name)?;
+    }
     for SnapshotReport { name, node, flaw, .. } in
         snapshot.into_iter().chain(since.filter(|_| !is_checked))
     {
@@ -107,7 +110,7 @@ fn unspoken_flaw(report: &Report) -> Option<BackupFlaw> {
 fn sells_alone(status: &Status) -> bool {
     let is_in_use = match status.access {
         Access::Exclusive => status.holders.contains(&status.node),
-        _ => status.client_list.iter().any(|it| it.node == status.node),
+        _ => status.writing_clients > 0,
     };
     is_in_use && status.changed_blocks > 0
 }

@@ -38,18 +38,22 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Set(action) => set(action),
         FleetCommand::Release { action, older_than, copy: ids, in_flight } => {
             let now = units::unix_time();
-            let is_wanted = |pair: &Pair, copy: &CopyReport| {
-                older_than.is_none_or(|least| pair.age_of(copy, now) >= Some(least))
-                    && match ids.is_empty() {
-                        // They raise no alarm, so nobody may have looked whether one holds a sale.
-                        true => copy.in_flight == in_flight,
-                        false => ids.iter().any(|id| id.to_string() == copy.id),
-                    }
-            };
             let warning = "Each planned copy will be destroyed on each node that has it, for good.";
-            act(&action, warning, |pairs, _| {
+            act(&action, warning, |pairs, _, saved| {
+                let is_planned =
+                    |pair: &Pair, copy: &CopyReport| steps::plans_release(saved, pair, copy);
+                let is_named =
+                    |pair: &Pair, copy: &CopyReport| !ids.is_empty() || is_planned(pair, copy);
+                let is_wanted = |pair: &Pair, copy: &CopyReport| {
+                    older_than.is_none_or(|least| pair.age_of(copy, now) >= Some(least))
+                        && match ids.is_empty() {
+                            // They raise no alarm, so nobody may have looked whether one holds a sale.
+                            true => copy.in_flight == in_flight || is_planned(pair, copy),
+                            false => ids.iter().any(|id| id.to_string() == copy.id),
+                        }
+                };
                 let mut steps =
-                    steps::plan_releases(pairs, older_than.is_some(), !ids.is_empty(), is_wanted);
+                    steps::plan_releases(pairs, older_than.is_some(), is_named, is_wanted);
                 steps.extend(steps::unknown_copies(pairs, &ids));
                 steps
             })
@@ -137,7 +141,7 @@ fn resolve(Resolve { action, winner, terms }: Resolve) -> Result<()> {
     let wish = terms.resolution(winner);
     let warning =
         "Each planned pair will be resolved. What its loser wrote stays, in a divergence copy.";
-    act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))
+    act(&action, warning, |pairs, key, _| steps::plan_resolutions(pairs, &wish, key))
 }
 
 fn set(mut action: Action) -> Result<()> {
@@ -150,13 +154,13 @@ fn set(mut action: Action) -> Result<()> {
     );
     check_for_afar(&assignments)?;
     let warning = "Each planned node will take that up at once, and keep it.";
-    act(&action, warning, |pairs, _| steps::plan_settings(pairs, &assignments))
+    act(&action, warning, |pairs, _, _| steps::plan_settings(pairs, &assignments))
 }
 
 fn act(
     action: &Action,
     warning: &str,
-    plan: impl FnOnce(&[Pair], &SecretKey) -> Vec<Step>,
+    plan: impl FnOnce(&[Pair], &SecretKey, &[Step]) -> Vec<Step>,
 ) -> Result<()> {
     let saved = action.plan.as_deref().map(read_plan).transpose()?;
     let mut inventory = action.fleet.inventory(&action.pairs)?;
@@ -172,7 +176,11 @@ fn act(
         steps.extend(unlisted.map(|step| Step::none(&step.pair, Outcome::Failed, reason)));
     }
     let key = action.fleet.secret_key()?;
-    steps.extend(plan(&action.fleet.survey(inventory, &key)?, &key));
+    steps.extend(plan(
+        &action.fleet.survey(inventory, &key)?,
+        &key,
+        saved.as_deref().unwrap_or_default(),
+    ));
     if let Some(saved) = &saved {
         steps::keep_to(&mut steps, saved);
     }

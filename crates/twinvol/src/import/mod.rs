@@ -3,6 +3,7 @@
 mod contents;
 mod progress;
 mod source;
+mod users;
 
 use std::io::{self, Write};
 use std::path::PathBuf;

@@ -12,6 +12,8 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use twinvol_store::BLOCK_BYTES;
 
+use super::users;
+
 const CHUNK_BYTES: usize = 4 << 20;
 /// A shorter hole is quicker read than skipped.
 const LEAST_HOLE_BYTES: u64 = 8 << 20;
@@ -31,7 +33,8 @@ pub(super) struct Source {
     file: File,
     offset: u64,
     modified: Option<SystemTime>,
-    /// It is a device that is mounted, or part of another.
+    written_sectors: Option<u64>,
+    /// It is mounted, part of another device, or a guest's disk.
     is_busy: bool,
 }
 
@@ -99,13 +102,17 @@ impl Source {
             (Kind::Pipe, None)
         };
         let modified = found.modified().ok().filter(|_| kind == Kind::File);
-        Ok(Source { name, kind, length, file, offset: 0, modified, is_busy })
+        is_busy |= kind != Kind::Pipe && (users::is_locked(&file) || users::has_busy_loop(path));
+        let written_sectors = users::written_sectors(&file);
+        Ok(Source { written_sectors, name, kind, length, file, offset: 0, modified, is_busy })
     }
 
     /// It is being written, or has been since it was opened.
     pub(super) fn is_in_use(&self) -> bool {
         let now = || self.file.metadata().and_then(|it| it.modified()).ok();
-        self.is_busy || (self.modified.is_some() && self.modified != now())
+        self.is_busy
+            || self.written_sectors != users::written_sectors(&self.file)
+            || (self.modified.is_some() && self.modified != now())
     }
 
     /// At the end the chunk is empty, and its offset is the source's length.

@@ -15,6 +15,7 @@ impl Node {
             client_list.iter().filter(|it| it.holds).map(|it| it.node.clone()).collect();
         holders.dedup();
         status.clients = hold.clients();
+        status.writing_clients = hold.writing_clients();
         status.client_list = client_list;
         status.access = if hold.is_exclusive() { Access::Exclusive } else { Access::Shared };
         status.access_setting = hold.access();
