@@ -26,7 +26,6 @@ From reading the core:
 - The service's judge takes any answer at the address of an unlinked node as reason enough for no alarm.
 - The oracle lets any copy with holes excuse any count of damage in `verify`.
 - In the storm, a stall that ended a second before a split explains it.
-- `settle` once took a stale list after the copy was mounted again.
 - Fences go by the process id, so a forked worker may get back in.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.

@@ -293,6 +293,9 @@ fn a_copy_is_not_settled_with_what_was_read_in_another_version() {
     drop(diverge());
     assert_mentions(&pair.a.run("mount", &["b", text(&case.0)]).refused(), "could mean");
     look(copy_id(&copy));
+    let with_old_list =
+        |id: &str| pair.a.run("settle", &[id, "--evidence", text(&pair.a.config_file())]);
+    assert_mentions(&with_old_list(copy_id(&copy)).refused(), "had other writes");
     settle().ok();
 
     // A side that has not written since it was mounted is the copy.
@@ -301,6 +304,17 @@ fn a_copy_is_not_settled_with_what_was_read_in_another_version() {
     pair.wait_for("connected");
     let second = divergence_copies(&pair.a).pop().unwrap();
     pair.a.run("settle", &[copy_id(&second), "--evidence", "/dev/null"]).ok();
+
+    // An older copy's settlement says nothing of a later side.
+    let b = diverge();
+    look("b");
+    b.run("echo later >>sales");
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    drop(b);
+    pair.wait_for("connected");
+    settle().ok();
+    let third = divergence_copies(&pair.a).pop().unwrap();
+    assert_mentions(&with_old_list(copy_id(&third)).refused(), "had other writes");
 }
 
 #[test]

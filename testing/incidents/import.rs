@@ -406,3 +406,35 @@ fn a_final_pass_that_finds_nothing_to_write_is_kept_by_the_next_import() {
     );
     assert_eq!(pair.a.copies().len(), 1);
 }
+
+#[test]
+fn a_write_into_an_import_that_is_being_fetched_overwrites_no_only_instance_of_an_old_sale() {
+    for was_level in [true, false] {
+        let pair = depot().cuttable().size_bytes(SMALL).config("access = 'shared'").start();
+        let record = Record::written(&pair.a, 0..10);
+        pair.separate();
+        if !was_level {
+            Record::written(&pair.a, 10..11);
+        }
+        wait_for_clients(&pair.a, &[]);
+        import(&pair.a, &image(&pair, "new", MIB)).ok();
+        pair.limit_resync(PAUSE);
+        pair.rejoin("resyncing");
+        Record::written(&pair.b, 0..3);
+        pair.b.kill();
+        pair.b.start();
+        pair.wait_for("resyncing");
+        let later = Record::written(&pair.b, 3..6);
+        pair.separate();
+        let whole = Vec::from_iter(pair.b.copies().into_iter().filter(|it| it["complete"] == true));
+        assert_eq!(whole.len(), 1, "{:?}", pair.b.copies());
+        let file = pair.scratch().join("old.img");
+        pair.b.run("export", &["--copy", copy_id(&whole[0]), text(&file)]).ok();
+        record.assert_in_image(&file);
+
+        pair.limit_resync(RESUME);
+        pair.rejoin("connected");
+        pair.assert_level(&later);
+        assert!(!was_level || pair.b.copies().len() == 1);
+    }
+}

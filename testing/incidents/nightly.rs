@@ -393,3 +393,12 @@ fn another_depots_half_filled_disk_does_not_grow_this_volume() {
     other.pair.b.wait_for("resyncing");
     assert_does_not_grow(&with_the_disk_of(&other));
 }
+
+#[test]
+fn a_stopped_node_whose_files_are_copies_gives_no_snapshot_as_a_backup() {
+    let depot = Depot::new();
+    depot.run("a snapshot night").ok();
+    depot.pair.b.stop();
+    let export = "mv b old; cp -a old b; b export --snapshot night night.img";
+    assert_mentions(&depot.run(export).refused(), "not current");
+}

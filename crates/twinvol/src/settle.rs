@@ -27,7 +27,7 @@ pub(super) struct Settle {
     evidence: PathBuf,
 }
 
-pub(super) fn settle(Settle { node, id, evidence }: &Settle) -> Result<()> {
+pub(super) fn settle(Settle { node, id, evidence: file }: &Settle) -> Result<()> {
     let directory = node.directory();
     let report = Connection::require(&directory)?.report()?;
     let copy =
@@ -36,9 +36,9 @@ pub(super) fn settle(Settle { node, id, evidence }: &Settle) -> Result<()> {
         !copy.replica,
         "{id} is the other node's version, which may yet gain sales; resolve first, and settle the copy that is left"
     );
-    let evidence = hash(evidence)
-        .with_context(|| format!("cannot read the evidence, {}", evidence.display()))?;
-    readings::note_evidence(&directory, *id, copy, &evidence)?;
+    let evidence =
+        hash(file).with_context(|| format!("cannot read the evidence, {}", file.display()))?;
+    readings::note_evidence(&directory, *id, copy, &evidence, file)?;
     if let Some(earlier) = &copy.settled {
         eprintln!(
             "It was settled before, with {}. The audit log keeps both.",

@@ -12,11 +12,15 @@ const READINGS: &str = "mounted.toml";
 /// More than there can be copies.
 const MOST_READINGS: usize = 256;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Reading {
     pub fingerprint: String,
     /// The node whose side it was, if that could still gain writes, until a copy of it is settled.
     pub side: Option<String>,
+    /// The copies that were there already, and so are not of that side.
+    pub older_copies: Vec<String>,
+    pub mounted_unix_millis: Option<u64>,
     /// The SHA-256 of the file that it was settled with.
     pub evidence: Option<String>,
 }

@@ -80,6 +80,14 @@ impl Versions {
         imports.any(|import| self.is_between(import, old, new)) && !self.is_blank(old)
     }
 
+    /// This node has set its volume aside since the last import's copy was listed.
+    pub(super) fn has_copy_since_import(&self) -> bool {
+        let listings = || self.catalogue.ordinary().map(|it| &it.listing);
+        let import =
+            listings().filter(|it| self.import_of(it).is_some()).map(|it| it.ordinal).max();
+        listings().any(|it| Some(it.ordinal) > import && it.node == self.ledger.identity.node)
+    }
+
     pub(crate) fn would_import_over_replica(&self, peers_tip: &Tip) -> bool {
         self.replica_tip().is_some_and(|tip| self.awaits_copy_of_import(tip, peers_tip))
     }

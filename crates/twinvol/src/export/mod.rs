@@ -199,7 +199,7 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy), read)?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
-        if store.is_behind(memo.as_deref())? {
+        if store.is_behind(memo.as_deref())? || store.has_moved(files.home()) {
             image.admit_flaw(OLD_DISK)?;
         }
         let has_loss = store.has_loss(memo.as_deref())?;

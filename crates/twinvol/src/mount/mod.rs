@@ -61,7 +61,7 @@ pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<
     let overlay = Overlay::open(&directory, subject)?;
     let place = only_place(&overlay, *partition)?;
     if let Some(fingerprint) = fingerprint {
-        readings::note_mount(&directory, fingerprint, side)?;
+        readings::note_mount(&directory, fingerprint, side, &report.copies)?;
     }
     fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
     overlay.mount(&place, path).inspect_err(|_| drop(is_new.then(|| fs::remove_dir(path))))?;
