@@ -1,6 +1,6 @@
 # T76: A simple unit in a crash loop is mostly healthy
 
-Status: open
+Status: fixed
 Found by: an independent test of the service's fixes.
 
 ## How it showed
@@ -9,12 +9,16 @@ Found by: an independent test of the service's fixes.
 
 ## Cause
 
-Each start succeeds, and the count of restarts begins afresh.
+Each start succeeded, and the count of restarts began afresh. For the 30 s until that count became a failure, the service passed for serving. `crash_loop` had a unit whose start fails.
 
 ## Fix
 
-None has been tried.
+The runner reports a unit that waits for its restart at two looks, or has crashed three times with no calm of 30 s. Both nodes then raise `NOT_SERVING`. The count outlasts a restart of the service. Failing each retry at its first crash was not chosen: health would still be OK for a moment at each, which resets a monitor's timer.
 
 ## Test
 
-T76 in `testing/open-bugs/scripts.txt`, expected to fail.
+`a_crash_loop_does_not_pass_for_sound`, `a_crash_loop_is_critical_on_both_nodes`; installed, `simple_crash_loop`.
+
+## Cost
+
+Health stays critical for 30 s after such a loop has ended.

@@ -1,12 +1,16 @@
 # T77: A start is ordered just as the address answers
 
-Status: open
+Status: fixed
 Found by: seed 1000003014176 `--service`.
+
+## Cause
+
+`service start` looked at the address when it was asked, and not when it gave the order.
 
 ## Fix
 
-`experiments/no-start-once-the-address-answers.patch` passes that seed. It has not run on guests.
+The request fails if the address answers by then.
 
 ## Test
 
-It is in that patch.
+`a_start_fails_if_the_address_answers_just_after`.

@@ -11,7 +11,8 @@ DATABASE = "postgresql@15-main"
 
 
 class Depot:
-    def __init__(self, image, work):
+    def __init__(self, image, work, file_system="ext4"):
+        self.file_system = file_system
         self.guests = self.a, self.b = Guest("a", image, work), Guest("b", image, work)
         self.till = self.token = None
 
@@ -45,7 +46,7 @@ class Depot:
 
     def open(self):
         self.a.run(f"""
-            twinvol service set depot --mount /srv/depot --mkdir --address {ADDRESS}/24 --format ext4
+            twinvol service set depot --mount /srv/depot --mkdir --address {ADDRESS}/24 --format {self.file_system}
             twinvol service start depot
             cp -a /var/lib/postgresql/15/main /srv/depot/pg""")
         for guest in self.guests:

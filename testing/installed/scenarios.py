@@ -1,14 +1,17 @@
 """What befalls the depot. Each scenario begins with all well, and every confirmed sale is looked for after it."""
 
+import json
 import re
 import time
 from signal import SIGCONT, SIGSTOP
 
 from depot import DATABASE, SET
-from guests import cut, until
+from guests import NETWORKS, cut, until
 from till import ADDRESS, Till
 
 SCENARIOS = {}
+# These depend on the file system, and so run on XFS too.
+ON_XFS = ["bound_elsewhere", "kept_device", "fenced_device", "killed_runner", "dead_seller", "growth"]
 RUNNER = "twinvol-service@depot"
 
 
@@ -28,6 +31,20 @@ def signal(name):
 def cut_both(is_cut=True):
     cut("fibre", is_cut)
     cut("tills", is_cut)
+
+
+def reunite(depot, winner):
+    """After both have served, with the till closed."""
+    loser = depot.other(winner)
+    cut("fibre", False)
+    depot.await_state("diverged")
+    until("one has stopped", lambda: depot.service(loser) == "standby")
+    winner.run(f"twinvol resolve depot --winner {winner.name} --yes")
+    depot.await_state("connected")
+    for copy in depot.status(loser)["copies"]:
+        loser.run(f"twinvol release depot {copy['id']} --yes")
+    earlier, depot.till = depot.till, Till()
+    depot.till.sales[:0] = earlier.sales
 
 
 def bad_input(depot):
@@ -114,6 +131,32 @@ def bound_elsewhere(depot, seller, standby):
 
 
 @scenario
+def kept_device(depot, seller, standby):
+    """The service fails beside a container. That refuses a stop, but makes way once this node cannot start."""
+    program = "/usr/lib/postgresql/15/bin/postgres"
+    seller.run("""mkdir -p /srv/depot/logs /export
+        systemd-run -q -u idle -p Type=exec -p BindPaths=/srv/depot/logs:/export sleep 999""")
+    inside = f"/proc/{seller.run('systemctl show -P MainPID idle')}/root/export"
+    failures = len(depot.audited(seller, "fail"))
+    seller.run(f"twinvol service start depot; chmod -x {program}; systemctl kill -s KILL {DATABASE}")
+    until("it has failed three times", lambda: depot.audited(seller, "fail")[failures + 2 :])
+    for guest in depot.guests:
+        refused(guest, "twinvol service stop depot", "the mount /export of sleep (pid")
+    shut_down = """perl -e 'open F, "/var/lib/twinvol/depot/data"; $f = pack "L", 1; ioctl F, 0x8004587d, $f or die $!'"""
+    seller.run(f"{shut_down}; date >{inside}/first; sync {inside}/first")
+    until("its disk has failed", lambda: depot.status(seller).get("state") == "failed")
+    seller.run(f"for i in $(seq 20); do echo $i >{inside}/kept-$i; done")
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    refused(seller, f"echo late >{inside}/late", "Input/output error")
+    standby.run("for i in $(seq 20); do echo $i | cmp - /srv/depot/logs/kept-$i; done")
+    assert "was shut down" in depot.audited(seller, "stop")[-1]["reason"]
+    seller.run(f"chmod +x {program}; sync")
+    seller.pull_plug()
+    seller.power_on()
+    seller.await_boot()
+
+
+@scenario
 def bare_mount_point(depot, seller, standby):
     """Nothing can write there, and no socket that would start a writer is taken."""
     refused(standby, "touch /srv/depot/sale", "Operation not permitted")
@@ -153,6 +196,20 @@ def crash_loop(depot, seller, standby):
 
 
 @scenario
+def simple_crash_loop(depot, seller, standby):
+    """Each start of such a unit succeeds. Health stays critical on both nodes all the same."""
+    unit = r"[Service]\nExecStart=false\nRestart=always\nRestartSec=5\n"
+    starts = len(depot.audited(seller, "start"))
+    seller.run(f"""twinvol service start depot
+        printf '{unit}' >/run/systemd/system/job.service; systemctl daemon-reload; {SET} --start job""")
+    until("it says so", lambda: "job.service has crashed" in depot.status(standby)["service"]["reason"])
+    time.sleep(20)
+    while len(depot.audited(seller, "start")) < starts + 3:
+        assert all("NOT_SERVING" in it for it in depot.on_both(depot.alarms))
+    seller.run(f"{SET}; sync")
+
+
+@scenario
 def halt_in_a_start(depot, seller, standby):
     """A move that hangs is critical. Neither a move back nor a stop waits for the unit."""
     standby.run(rf"""printf '[Service]\nType=oneshot\nExecStart=sleep 999\n' >/run/systemd/system/slow.service
@@ -189,6 +246,25 @@ def only_root_sets_it(depot, seller, standby):
     refused(seller, f"cd /; sudo -u twinvol {SET} --start ssh", "only root")
     refused(seller, "cd /; sudo -u twinvol touch /etc/twinvol/depot.json", "Permission denied")
     assert {"nosuid", "nodev"} <= set(seller.run("findmnt -no OPTIONS /srv/depot").split(","))
+
+
+@scenario
+def the_peer_sets_nothing(depot, seller, standby):
+    """Root on the seller chooses neither what the standby runs and mounts, nor who is root there."""
+    unit = r"[Service]\nExecStart=sleep 999\n"
+    depot.on_both(lambda it: it.run(f"printf '{unit}' >/run/systemd/system/own.service; systemctl daemon-reload; mkdir -p /srv/own"))
+    settings = standby.run("cat /etc/twinvol/depot.json")
+    seller.run("""install -m 4755 /usr/bin/id /srv/depot/id; mknod -m 666 /srv/depot/zero c 1 5
+        twinvol service set depot --mount /srv/own --start own --address 192.0.2.11/24 --fence 'touch /run/fenced'""")
+    until("it runs its own", lambda: seller.attempt("systemctl is-active own").returncode == 0)
+    depot.await_state("connected")
+    seller.run(f"twinvol service move depot {standby.name}")
+    assert depot.settle()[0] is standby and standby.run("cat /etc/twinvol/depot.json") == settings
+    standby.run("! mountpoint /srv/own && ! systemctl is-active own && ! ip address | grep 192.0.2.11/")
+    assert standby.run("cd /; sudo -u twinvol /srv/depot/id -un") == "twinvol"
+    refused(standby, "head -c 1 /srv/depot/zero", "Permission denied")
+    standby.run("rm /srv/depot/id /srv/depot/zero")
+    seller.run(f"{SET}; sync")
 
 
 @scenario
@@ -391,14 +467,65 @@ def frozen_in_a_cut(depot, seller, standby):
     seller.process.send_signal(SIGCONT)
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
     assert "has taken the address" in stop[0]["reason"], stop
-    cut("fibre", False)
-    depot.await_state("diverged")
-    standby.run(f"twinvol resolve depot --winner {standby.name} --yes")
+    reunite(depot, standby)
+
+
+@scenario
+def frozen_in_two_cuts(depot, seller, standby):
+    """It wakes after the takeover, and hears the address only much later."""
+    stops = len(depot.audited(seller, "stop"))
+    depot.till.close()
+    seller.process.send_signal(SIGSTOP)
+    cut_both()
+    until("the standby has taken over", lambda: depot.service(standby) == "serving")
+    seller.process.send_signal(SIGCONT)
+    time.sleep(15)
+    cut("tills", False)
+    stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:], 40)
+    assert "has taken the address" in stop[0]["reason"], stop
+    reunite(depot, standby)
+
+
+@scenario
+def old_outage(depot, seller, standby):
+    """The seller's daemon is back before the takeover, so it is the earlier seller."""
+    stops = depot.audited(seller, "stop")
+    cut("fibre")
+    seller.run("systemctl stop twinvol@depot; sleep 32; systemctl start twinvol@depot")
+    depot.await_sales()
+    depot.till.close()
+    cut("tills")
+    until("the standby has taken over", lambda: depot.service(standby) == "serving")
+    cut("tills", False)
+    until("they hear each other", lambda: "SERVICE_UNREACHABLE" in depot.alarms(seller))
+    time.sleep(10)
+    assert depot.audited(seller, "stop") == stops
+    reunite(depot, seller)
+
+
+@scenario
+def second_path(depot, seller, standby):
+    """The service moves over it while the fibre is cut, and is still taken over."""
+
+    def set_paths(*networks):
+        paths = lambda it: json.dumps([f"{NETWORKS[name]}.{depot.other(it).number}:7788" for name in networks])
+        depot.on_both(lambda it: it.run(f"twinvol set depot peer='{paths(it)}'"))
+        depot.await_state("connected")
+
+    set_paths("fibre", "tills")
+    time.sleep(5)
+    cut("fibre")
+    until("health warns", lambda: "PATH_DOWN" in depot.alarms(seller))
     depot.await_state("connected")
-    for copy in depot.status(seller)["copies"]:
-        seller.run(f"twinvol release depot {copy['id']} --yes")
-    earlier, depot.till = depot.till, Till()
-    depot.till.sales[:0] = earlier.sales
+    seller.run(f"twinvol service move depot {standby.name}")
+    assert depot.settle()[0] is standby
+    standby.pull_plug()
+    depot.await_sales()
+    standby.power_on()
+    standby.await_boot()
+    assert depot.settle()[0] is seller
+    cut("fibre", False)
+    set_paths("fibre")
 
 
 @scenario
@@ -492,7 +619,8 @@ def growth(depot, seller, standby):
         device = seller.run("findmnt -no SOURCE /srv/depot").strip()
         if guest is standby:
             until("the device has grown", lambda: int(seller.run(f"blockdev --getsize64 {device}")) == gib << 30)
-        size = seller.run(f"resize2fs {device} >&2; df -B1 --output=size /srv/depot | tail -1")
+        grow = "xfs_growfs /srv/depot" if depot.file_system == "xfs" else f"resize2fs {device}"
+        size = seller.run(f"{grow} >&2; df -B1 --output=size /srv/depot | tail -1")
         assert int(size) > 0.9 * (gib << 30), size
         depot.await_sales()
     assert depot.till.connections == connections, "the till was disturbed"

@@ -2,6 +2,9 @@
 //!
 //! Whether another machine has it is asked by ARP, which no firewall drops. `arping` takes a whole second
 //! for that, which a move cannot spare.
+//!
+//! A seller's question has its seniority where the frame's padding would be. Without their link, two
+//! sellers have no other way to learn which is the later.
 
 use std::fmt;
 use std::io::Read;
@@ -33,6 +36,8 @@ const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 const ARP: [u8; 8] = [8, 6, 0, 1, 8, 0, 6, 4];
 const REQUEST: [u8; 2] = [0, 1];
 const FRAME_BYTES: usize = 42;
+/// It is followed by the milliseconds, as a big-endian `u64`.
+const SENIORITY: [u8; 8] = *b"twinvol1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -42,6 +47,43 @@ pub struct Address {
 
 /// When a probe ended that nobody had answered.
 pub(crate) struct Silence(Instant);
+
+/// Hears the questions of another seller.
+pub(crate) struct Rival {
+    socket: Socket,
+    ip: Ipv4Addr,
+    pub(crate) seniority: Option<Duration>,
+}
+
+impl Rival {
+    /// Does not wait.
+    pub(crate) fn listen(&mut self) {
+        let (began, mut frame) = (Instant::now(), [0; 64]);
+        while began.elapsed() < ANSWER_TIME
+            && let Ok(bytes) = self.socket.read(&mut frame)
+        {
+            let told = seniority_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
+            self.seniority = told.or(self.seniority);
+        }
+    }
+}
+
+fn padding(seniority: Duration) -> Vec<u8> {
+    [SENIORITY, u64::try_from(seniority.as_millis()).unwrap_or(u64::MAX).to_be_bytes()].concat()
+}
+
+fn seniority_in(frame: &[u8], ip: Ipv4Addr) -> Option<Duration> {
+    let (question, padding) = frame.split_at_checked(FRAME_BYTES)?;
+    let millis = u64::from_be_bytes(*padding.strip_prefix(&SENIORITY)?.first_chunk()?);
+    question.ends_with(&ip.octets()).then(|| Duration::from_millis(millis))
+}
+
+/// Another card of this machine's may be on the same network, and answer for it.
+fn is_foreign(frame: &[u8]) -> bool {
+    getifaddrs().is_ok_and(|cards| {
+        cards.filter_map(|it| it.address?.as_link_addr()?.addr()).all(|it| frame[22..28] != it)
+    })
+}
 
 impl FromStr for Address {
     type Err = &'static str;
@@ -101,19 +143,27 @@ impl Address {
     }
 
     pub(crate) fn probe(self) -> Probe {
+        self.probe_telling(None)
+    }
+
+    pub(crate) fn rival(self) -> Result<Rival> {
+        let (socket, _) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
+        socket.set_nonblocking(true)?;
+        Ok(Rival { socket, ip: self.ip, seniority: None })
+    }
+
+    pub(crate) fn probe_telling(self, seniority: Option<Duration>) -> Probe {
         let ask = || {
-            let (mut socket, question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
-            // Another card of this machine's may be on the same network, and answer for it.
-            let own =
-                Vec::from_iter(getifaddrs()?.filter_map(|it| it.address?.as_link_addr()?.addr()));
+            let (mut socket, mut question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
+            question.extend(seniority.into_iter().flat_map(padding));
             socket.set_read_timeout(Some(ANSWER_TIME))?;
             for _ in 0..QUESTIONS {
                 socket.send(&question)?;
                 let (asked, mut frame) = (Instant::now(), [0; FRAME_BYTES]);
                 while asked.elapsed() < ANSWER_TIME {
                     let is_whole = socket.read(&mut frame).is_ok_and(|bytes| bytes == FRAME_BYTES);
-                    let is_foreign = is_whole && !own.iter().any(|it| frame[22..28] == *it);
-                    if is_foreign && frame[12..20] == ARP && frame[28..32] == self.ip.octets() {
+                    let has_it = frame[12..20] == ARP && frame[28..32] == self.ip.octets();
+                    if is_whole && has_it && is_foreign(&frame) {
                         return Ok(Probe::Answers);
                     }
                 }
@@ -198,6 +248,17 @@ impl Address {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_sellers_question_for_this_address_tells_a_seniority() {
+        let (ip, time) = (Ipv4Addr::new(192, 0, 2, 10), Duration::from_millis(61_500));
+        let frame = |padding: &[u8]| [&[0; 38][..], &ip.octets(), padding, &[0; 2]].concat();
+        let told = frame(&padding(time));
+        assert_eq!(seniority_in(&told, ip), Some(time));
+        assert_eq!(seniority_in(&told, Ipv4Addr::new(192, 0, 2, 11)), None);
+        assert_eq!(seniority_in(&told[..57], ip), None);
+        assert_eq!(seniority_in(&frame(&[0; 16]), ip), None);
+    }
 
     #[test]
     fn only_a_hosts_address_with_its_prefix_is_taken() {

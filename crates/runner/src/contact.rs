@@ -10,6 +10,7 @@ use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use twinvol_service::runner::{Brief, DAEMON_PATIENCE, Departure, Probe, Report, Stage, Task};
 
+use crate::address::Rival;
 use crate::settings::Settings;
 use crate::worker::{self, Board, Job, Worker, go_on};
 use crate::{growth, install};
@@ -27,6 +28,8 @@ struct Contact {
     taken: u64,
     hazard: Option<String>,
     probed: Option<(Probe, Instant)>,
+    /// While this node sells, and the address answers all the same.
+    rival: Option<Rival>,
     heard_at: Instant,
     /// What the device has been given, since it was last attached.
     size_bytes: u64,
@@ -78,6 +81,7 @@ impl Contact {
             stage: Stage::Idle,
             jobs: 0,
             trouble,
+            lapse: None,
             is_leaving: false,
             is_halting: false,
             running: None,
@@ -93,6 +97,7 @@ impl Contact {
             taken: 0,
             hazard,
             probed: None,
+            rival: None,
             heard_at: Instant::now(),
             size_bytes: 0,
         }
@@ -111,8 +116,10 @@ impl Contact {
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
             unheard: self.heard_at.elapsed(),
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
+            rivals_seniority: self.rival.as_ref().and_then(|it| it.seniority),
             taken: self.taken,
             trouble: board.trouble.clone(),
+            lapse: board.lapse.clone(),
             never_mounted: !board.has_mounted,
             kept: board.kept.clone(),
             hazard: self.hazard.clone(),
@@ -138,8 +145,13 @@ impl Contact {
         match address.filter(|_| brief.watches || sells) {
             None => self.probed = None,
             Some(_) if self.probed.is_some_and(|(_, at)| at.elapsed() < interval) => {}
-            Some(address) => self.probed = Some((address.probe(), Instant::now())),
+            Some(address) => {
+                self.probed = Some((address.probe_telling(brief.seniority), Instant::now()))
+            }
         }
+        let shared = address.filter(|_| sells && matches!(self.probed, Some((Probe::Answers, _))));
+        self.rival = shared.and_then(|it| self.rival.take().or_else(|| it.rival().ok()));
+        self.rival.iter_mut().for_each(Rival::listen);
     }
 
     fn give(&mut self, job: Job) {
@@ -151,10 +163,10 @@ impl Contact {
             }
             Job::Do(Task::Fence) => Stage::Fencing,
             Job::Do(Task::Start) => Stage::Starting,
-            Job::Do(Task::Yield | Task::Halt) | Job::Retire => Stage::Stopping,
+            Job::Do(Task::Yield | Task::Halt | Task::Detach) | Job::Retire => Stage::Stopping,
         };
         (board.jobs, board.trouble) = (board.jobs + 1, None);
-        board.is_halting = matches!(job, Job::Do(Task::Halt) | Job::Retire);
+        board.is_halting = matches!(job, Job::Do(Task::Halt | Task::Detach) | Job::Retire);
         board.has_mounted &= !matches!(job, Job::Do(Task::Start));
         self.jobs.send(job).expect("the worker outlasts this");
     }

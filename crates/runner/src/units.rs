@@ -24,6 +24,8 @@ const UNANSWERED: [&str; 6] = [
 const ANSWER_LIMIT: Duration = Duration::from_secs(20);
 /// Restarts that go on for this long are a failure, and a calm of this length ends them.
 const RESTARTS_LIMIT: Duration = Duration::from_secs(30);
+/// So many crashes without such a calm are a loop, in which a unit that is up does not count as serving.
+const LOOP: u32 = 3;
 
 pub(crate) fn systemctl(command: &[&str], units: &[String]) -> Result<String> {
     systemctl_unless(command, units, &|| false)
@@ -181,50 +183,77 @@ fn states(units: &[String]) -> Result<Vec<Properties>> {
 /// Fails if a unit has. No answer from systemd says nothing about them.
 pub(crate) fn watch(units: &[String], restarts: &mut Restarts) -> Result<()> {
     let states = states(units).inspect_err(|error| eprintln!("{error:#}")).unwrap_or_default();
-    check(&states)?;
-    states.iter().try_for_each(|unit| restarts.note(unit, Instant::now()))
+    let noted = states.iter().try_for_each(|unit| restarts.note(unit, Instant::now()));
+    check(&states).and(noted)
 }
 
-/// What has been seen of systemd's own restarts of each unit.
+/// What has been seen of each unit's crashes, whether systemd restarts it or the service is restarted.
 #[derive(Default)]
 pub(crate) struct Restarts {
     counts: BTreeMap<String, String>,
-    /// When the present series was first and last seen.
-    series: BTreeMap<String, (Instant, Instant)>,
+    series: BTreeMap<String, Series>,
+}
+
+struct Series {
+    /// When it was first and last seen, since the service was started.
+    first: Instant,
+    last: Instant,
+    crashes: u32,
+    /// The unit waits for its restart, and not just for a moment.
+    is_down: bool,
 }
 
 impl Restarts {
+    /// The service has been started again. If that is a retry, its units have yet to show that they last.
+    pub(crate) fn resume(&mut self, units: &[String], now: Instant) {
+        self.counts.clear();
+        self.series.retain(|id, it| units.contains(id) && now < it.last + RESTARTS_LIMIT * 2);
+        self.series.values_mut().for_each(|it| (it.first, it.last) = (now, now));
+    }
+
+    /// Why the service does not count as serving, though it has not failed yet.
+    pub(crate) fn lapse(&self) -> Option<String> {
+        let (id, _) = self.series.iter().find(|(_, it)| it.is_down || it.crashes >= LOOP)?;
+        Some(format!("{id} has crashed, and does not run steadily yet; see `journalctl -u {id}`"))
+    }
+
     fn note(&mut self, unit: &Properties, now: Instant) -> Result<()> {
         let (id, count) = (unit.get("Id"), unit.get("NRestarts"));
         let has_risen = self.counts.insert(id.into(), count.into()).is_some_and(|it| it != count);
+        let has_crashed = has_risen || has_ended(unit);
         let awaits_restart = unit.get("SubState").starts_with("auto-restart");
         if awaits_restart && unit.get("Result") == "success" {
             // It has done its work, and is run again and again.
             self.counts.remove(id);
             self.series.remove(id);
-        } else if has_risen || awaits_restart {
-            let (first, last) = self.series.entry(id.into()).or_insert((now, now));
-            *last = now;
+        } else if has_crashed || awaits_restart {
+            let new = Series { first: now, last: now, crashes: 0, is_down: false };
+            let series = self.series.entry(id.into()).or_insert(new);
+            series.crashes = series.crashes.saturating_add(has_crashed.into());
+            (series.last, series.is_down) = (now, awaits_restart && series.first < now);
             ensure!(
-                now < *first + RESTARTS_LIMIT,
+                now < series.first + RESTARTS_LIMIT,
                 "{id} keeps restarting; see `journalctl -u {id}`"
             );
-        } else if unit.get("ActiveState") == "active" {
-            self.series.retain(|it, (_, last)| it != id || now < *last + RESTARTS_LIMIT);
+        } else if matches!(unit.get("ActiveState"), "active" | "inactive") {
+            self.series.entry(id.into()).and_modify(|it| it.is_down = false);
+            self.series.retain(|name, it| name != id || now < it.last + RESTARTS_LIMIT);
         }
         Ok(())
     }
 }
 
-/// One that systemd is restarting has not failed yet.
+/// One that systemd is restarting has not.
+fn has_ended(unit: &Properties) -> bool {
+    let state = unit.get("ActiveState");
+    let is_over = state == "failed" || (state == "inactive" && unit.get("Type") != "oneshot");
+    is_over && unit.get("Job").is_empty()
+}
+
 fn check(units: &[Properties]) -> Result<()> {
     for unit in units {
         let (id, state) = (unit.get("Id"), unit.get("ActiveState"));
-        let has_ended = state == "failed" || (state == "inactive" && unit.get("Type") != "oneshot");
-        ensure!(
-            !has_ended || !unit.get("Job").is_empty(),
-            "{id} is {state}; see `journalctl -u {id}`"
-        );
+        ensure!(!has_ended(unit), "{id} is {state}; see `journalctl -u {id}`");
     }
     Ok(())
 }
@@ -252,6 +281,34 @@ mod tests {
         for kind in ["socket", "timer", "path", "mount", "automount"] {
             assert!(check_kinds(&[format!("till.{kind}")]).is_err(), "{kind}");
         }
+    }
+
+    /// The seconds at which a unit passes for sound that lives and waits for these times, again and again.
+    fn sound_at(lives: u64, waits: u64) -> Vec<u64> {
+        let (mut restarts, began, mut started) = (Restarts::default(), Instant::now(), 0);
+        let is_sound = |&second: &u64| {
+            let (now, age) = (began + Duration::from_secs(second), second - started);
+            let count = (age / (lives + waits)).to_string();
+            let state = match age % (lives + waits) < lives {
+                true => ("ActiveState", "active"),
+                false => ("SubState", "auto-restart"),
+            };
+            let shown = [("Id", "till.service"), state, ("NRestarts", &count)];
+            let unit = Properties(shown.map(|(name, is)| (name.into(), is.into())).into());
+            if restarts.note(&unit, now).is_err() {
+                restarts.resume(&["till.service".into()], now);
+                started = second;
+            }
+            restarts.lapse().is_none()
+        };
+        (2..600).step_by(2).filter(is_sound).collect()
+    }
+
+    #[test]
+    fn a_crash_loop_does_not_pass_for_sound_after_each_start() {
+        assert_eq!(sound_at(0, 5), [2]);
+        assert_eq!(sound_at(10, 0).last(), Some(&28));
+        assert_eq!(sound_at(100, 1).len(), 299);
     }
 
     #[test]

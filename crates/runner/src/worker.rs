@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use twinvol_service::runner::{Stage, Task};
+use twinvol_service::runner::{LAST_USER_LIMIT, Stage, Task};
 
 use crate::address::Silence;
 use crate::attachment::Attachment;
@@ -20,8 +20,6 @@ use crate::units::Restarts;
 use crate::{mount, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a runner that ends waits for the last user of its file system.
-const LAST_USER_LIMIT: Duration = Duration::from_secs(15);
 const FENCE_LIMIT: &str = "60s";
 
 pub(crate) enum Job {
@@ -38,6 +36,7 @@ pub(crate) struct Board {
     /// Those that the worker has yet to finish. Until it has, the stage is that of the last.
     pub(crate) jobs: u32,
     pub(crate) trouble: Option<String>,
+    pub(crate) lapse: Option<String>,
     pub(crate) is_leaving: bool,
     /// The last job is a stop that calls off any earlier job.
     pub(crate) is_halting: bool,
@@ -76,8 +75,13 @@ impl Worker {
                 Ok(Job::Do(Task::Halt) | Job::Retire) => {
                     self.halt();
                     if self.board().is_leaving {
-                        self.end_kept();
+                        self.end_kept(LAST_USER_LIMIT);
                     }
+                    (Ok(()), 1)
+                }
+                Ok(Job::Do(Task::Detach)) => {
+                    self.halt();
+                    self.end_kept(Duration::ZERO);
                     (Ok(()), 1)
                 }
                 Err(RecvTimeoutError::Timeout) => match self.look(&mut restarts) {
@@ -86,13 +90,16 @@ impl Worker {
                 },
                 Err(RecvTimeoutError::Disconnected) => return,
             };
-            restarts = Restarts::default();
             let mut board = self.board();
+            let runs = board.running.is_some() && board.kept.is_none();
+            if runs {
+                restarts.resume(&board.settings.plan.units, Instant::now());
+            }
+            board.lapse = restarts.lapse();
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
             if board.jobs == 0 {
-                let runs = board.running.is_some() && board.kept.is_none();
                 board.stage = if runs { Stage::Running } else { Stage::Idle };
                 (board.trouble, board.is_halting) = (trouble, false);
             }
@@ -186,10 +193,10 @@ impl Worker {
         }
     }
 
-    /// No device outlasts its runner. So a file system that would is written out, and takes no more.
-    fn end_kept(&self) {
+    /// A file system that would outlast its device is written out, and takes no more.
+    fn end_kept(&self, patience: Duration) {
         let began = Instant::now();
-        while self.is_kept() && began.elapsed() < LAST_USER_LIMIT {
+        while self.is_kept() && began.elapsed() < patience {
             std::thread::sleep(Duration::from_millis(100));
             self.mind_kept();
         }
@@ -238,6 +245,7 @@ impl Worker {
         }
         mounted?;
         units::watch(&settings.plan.units, restarts)?;
+        self.board().lapse = restarts.lapse();
         // Without its cable an interface may have no address at all, and stopping would not mend that.
         let address = settings.address().filter(|it| it.interface().is_ok());
         address.map_or(Ok(()), |address| address.hold(None))

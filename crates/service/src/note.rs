@@ -18,6 +18,8 @@ const MAX_TEXT_CHARS: usize = 600;
 pub(crate) struct Note {
     pub(crate) plan: Option<Plan>,
     pub(crate) stage: Stage,
+    /// Why it does not count as serving, though it is running.
+    pub(crate) lapse: Option<String>,
     /// Why it could not start the service.
     pub(crate) unfit: Option<Unfit>,
     /// The service keeps failing there.
@@ -101,7 +103,7 @@ impl Note {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Note> {
         let mut note: Note = serde_json::from_slice(bytes).ok()?;
         let texts = note.other_holder.iter_mut().chain(note.failure.iter_mut().map(|it| &mut it.1));
-        texts.for_each(|text| *text = one_line(text));
+        texts.chain(&mut note.lapse).for_each(|text| *text = one_line(text));
         if let Some(Request { asker, .. }) = &mut note.request {
             *asker = Asker::new(&asker.name, &asker.proof, asker.claim.as_deref());
         }

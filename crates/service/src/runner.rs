@@ -10,6 +10,8 @@ use crate::plan::Plan;
 /// A runner whose mount has waited this long for the daemon lets go of the address, so that the standby
 /// can take over. The mount goes on waiting.
 pub const DAEMON_PATIENCE: Duration = Duration::from_secs(90);
+/// How long a kept device that has to go waits for the last user of its file system.
+pub const LAST_USER_LIMIT: Duration = Duration::from_secs(15);
 /// How long a runner that leaves keeps its daemon up for a level peer to start.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(5);
 /// How long it does so in all. Its unit's `TimeoutStopSec` is a little longer.
@@ -52,10 +54,14 @@ pub struct Report {
     /// Since the daemon last answered a report.
     pub unheard: Duration,
     pub probe: Probe,
+    /// The last [`Brief::seniority`] that was heard from another seller at the address.
+    pub rivals_seniority: Option<Duration>,
     /// The number of the last order that it took.
     pub taken: u64,
     /// Why that order failed, or why the service has ended by itself since.
     pub trouble: Option<String>,
+    /// Why a service that is running does not count as serving.
+    pub lapse: Option<String>,
     /// Its last start has not come as far as the mount, and so has written nothing.
     pub never_mounted: bool,
     /// What still uses the file system of a service that has stopped, and so keeps the device.
@@ -70,6 +76,8 @@ pub struct Brief {
     pub order: Option<Order>,
     /// Keep asking whether the address answers.
     pub watches: bool,
+    /// How long this node has sold without an outage. Its probes tell that to another seller.
+    pub seniority: Option<Duration>,
     /// A runner that leaves should stay a moment, and keep its daemon up, until the peer has started.
     pub is_handing_over: bool,
     /// That peer has yet to get the last sales.
@@ -112,4 +120,6 @@ pub enum Task {
     Yield,
     /// Stop, whatever is in the way.
     Halt,
+    /// Write out and shut down the file system of a kept device, and detach that.
+    Detach,
 }

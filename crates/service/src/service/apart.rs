@@ -18,6 +18,8 @@ use crate::runner::{DAEMON_PATIENCE, Probe, Stage, Task};
 
 /// Longer than the longest wait between two tries.
 const RESUME_WITHIN: Duration = Duration::from_secs(45);
+/// A seller that wakes has asked for its address within this. Whoever answers by then took it meanwhile.
+const FIRST_PROBE: Duration = Duration::from_secs(3);
 
 impl Service {
     pub(super) fn decide_apart(&mut self) {
@@ -31,7 +33,11 @@ impl Service {
         }
         // `requests` has let it through.
         if self.goal() == Some(&Goal::Anywhere) && self.ours.failure.is_none() {
-            if matches!(self.unfit(), None | Some(Unfit::Behind)) {
+            if self.probe() == Probe::Answers {
+                self.fail_request(
+                    "the service cannot start, since another machine has the address",
+                );
+            } else if matches!(self.unfit(), None | Some(Unfit::Behind)) {
                 self.start("an operator asked for it, with the other node out of reach");
                 self.record.is_behind = self.outlook.data == Data::Behind;
             }
@@ -52,12 +58,14 @@ impl Service {
         }
     }
 
-    /// The standby has had the time to take over, and has the address.
+    /// The standby has the address, and took it before this node woke.
     fn make_way_after_outage(&mut self) {
-        let served = self.runner.as_ref().map_or(Duration::ZERO, |it| it.served);
-        let has_woken =
-            self.woke_at.is_some_and(|at| at >= self.linked_at && self.now - at < served);
-        if has_woken && self.stage() == Stage::Running && self.probe() == Probe::Answers {
+        let Some(report) = &self.runner else { return };
+        let seniority = self.seniority();
+        let has_woken = seniority < report.served;
+        let is_later = seniority < report.rivals_seniority.unwrap_or(FIRST_PROBE);
+        if has_woken && is_later && self.stage() == Stage::Running && report.probe == Probe::Answers
+        {
             self.record.note_peers_tenure();
             let reason = "this node has stood still, and another has taken the address";
             self.halt(ServiceStep::Stop, reason.into());

@@ -98,7 +98,11 @@ impl Service {
     }
 
     pub(super) fn is_served(&self) -> bool {
-        self.state() == State::Serving || self.peer_seems_to_serve()
+        self.state() == State::Serving || (self.peer_seems_to_serve() && self.lapse().is_none())
+    }
+
+    fn lapse(&self) -> Option<String> {
+        self.notes().find_map(|(node, note)| Some(format!("on {node}, {}", note.lapse.as_ref()?)))
     }
 
     fn notes(&self) -> impl Iterator<Item = (&str, &Note)> {
@@ -124,7 +128,7 @@ impl Service {
     fn state(&self) -> State {
         match self.stage() {
             Stage::Starting => State::Starting,
-            Stage::Running if !self.is_detached() => State::Serving,
+            Stage::Running if !self.is_detached() && self.ours.lapse.is_none() => State::Serving,
             Stage::Stopping => State::Stopping,
             Stage::Idle if self.record.is_stopped() => State::Stopped,
             Stage::Idle if self.peer_seems_to_serve() || self.peers_stage().is_up() => {
@@ -141,6 +145,9 @@ impl Service {
     }
 
     pub(super) fn reason(&self) -> String {
+        if let Some(lapse) = self.lapse() {
+            return lapse;
+        }
         let peer = self.peer();
         match (self.stage(), self.peers_stage()) {
             (Stage::Running, _) if self.is_detached() => {

@@ -7,11 +7,11 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use twinvol_mirror::{Data, ServiceStep};
+use twinvol_mirror::{Act, Data, ServiceStep};
 
 use super::state::{Absence, Service};
 use crate::note::{Bid, Goal, Note, Unfit};
-use crate::runner::Stage;
+use crate::runner::{LAST_USER_LIMIT, Stage, Task};
 
 /// After a meeting, the node that served last has this long to get ready, before the other starts.
 const HEAD_START: Duration = Duration::from_secs(3);
@@ -81,6 +81,7 @@ impl Service {
             self.start(&self.reason_to_start(theirs));
         }
         let could_open = self.kept().is_none() || self.outlook.data == Data::Diverged;
+        self.detach_if_in_the_way(is_free && !could_open && theirs.claim.is_some());
         let agrees =
             is_free && could_open && self.stage() == Stage::Idle && self.ours.claim.is_none();
         self.ours.consent = theirs.claim.filter(|_| agrees && self.is_wanted());
@@ -96,6 +97,20 @@ impl Service {
             was_handing_over: self.ours.consent.is_some(),
             ..Absence::default()
         };
+    }
+
+    /// The peer claims beside a kept device only if this node cannot start. So nobody would sell.
+    fn detach_if_in_the_way(&mut self, hinders: bool) {
+        if !hinders || self.stage() != Stage::Idle {
+            self.unhindered_at = self.now;
+        } else if self.now >= self.unhindered_at.max(self.linked_at) + LAST_USER_LIMIT {
+            let reason = format!(
+                "its file system was still in use, and was shut down so that {} can serve",
+                self.peer()
+            );
+            self.stop = Some(Act::Service { asker: None, step: ServiceStep::Stop, reason });
+            self.give(Task::Detach);
+        }
     }
 
     fn should_claim(&self, theirs: &Note) -> bool {
@@ -138,7 +153,6 @@ impl Service {
         let Some(report) = self.runner.as_ref().filter(|_| both_are_up) else {
             return (self.ours.bid, self.sole_at) = (None, self.now);
         };
-        let awake = self.woke_at.map_or(Duration::MAX, |at| self.now - at);
         // This very meeting may have fenced the mount, and the runner has yet to notice.
         let is_fenced = report.stage == Stage::Running && self.outlook.holder.is_none();
         let is_attached = !report.is_detached && !is_fenced;
@@ -147,8 +161,7 @@ impl Service {
         if report.is_detached && may_reattach && self.ours.bid.is_none() {
             return;
         }
-        let served = report.served.saturating_sub(self.record.served_before_outage);
-        let bid = Bid { is_attached, served: served.min(awake) };
+        let bid = Bid { is_attached, served: self.seniority() };
         let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
         if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
             let reason = format!("both nodes served, and {} goes on", self.peer());

@@ -161,6 +161,9 @@ impl Service {
             Stage::Starting if self.runner.as_ref().is_some_and(|it| it.served >= SLOW_START) => {
                 Task::Halt
             }
+            Stage::Idle if step == ServiceStep::Stop => {
+                return self.kept().map(str::to_owned).iter().for_each(|it| self.fail_request(it));
+            }
             _ => return,
         };
         self.stop = Some(Act::Service { asker: Some(request.asker.clone()), step, reason });
@@ -178,7 +181,8 @@ impl Service {
 
     pub(super) fn fail_request(&mut self, trouble: &str) {
         let trouble = format!("on {}, {trouble}", self.name);
-        let is_in_vain = self.goal() != Some(&Goal::Nowhere) || self.stage().is_up();
+        let is_in_vain =
+            self.goal() != Some(&Goal::Nowhere) || self.stage().is_up() || self.kept().is_some();
         self.ours.failure = self.request().filter(|_| is_in_vain).map(|it| (it.number, trouble));
     }
 
@@ -211,6 +215,8 @@ impl Service {
             (Goal::Anywhere, _) => ours == Stage::Running || theirs == Stage::Running,
             (Goal::On(node), _) => Stage::Running == if *node == self.name { ours } else { theirs },
             (Goal::Nowhere, _) if [ours, theirs] != [Stage::Idle; 2] => false,
+            (Goal::Nowhere, _) if self.kept().is_some() => false,
+            (Goal::Nowhere, Some(theirs)) if theirs.is_kept => false,
             (Goal::Nowhere, None) => {
                 self.record.is_stopped_apart = !self.record.wish.is_stopped;
                 true

@@ -43,6 +43,8 @@ pub struct Service {
     pub(super) well_at: Option<Duration>,
     /// When the two were last not both seen to be up.
     pub(super) sole_at: Duration,
+    /// When a kept device last did not stand in the way of the peer's claim.
+    pub(super) unhindered_at: Duration,
     /// What to audit once that has stopped the service.
     pub(super) stop: Option<Act>,
     pub(super) failures: Failures,
@@ -138,7 +140,7 @@ impl Service {
         match self.order.map(|order| order.task) {
             Some(Task::Fence) => Stage::Fencing,
             Some(Task::Start) => Stage::Starting,
-            Some(Task::Yield | Task::Halt) => Stage::Stopping,
+            Some(Task::Yield | Task::Halt | Task::Detach) => Stage::Stopping,
             None => self.runner.as_ref().map_or(Stage::Idle, |it| it.stage),
         }
     }
@@ -181,6 +183,13 @@ impl Service {
 
     pub(super) fn is_overdue(&self) -> bool {
         self.well_at.is_none_or(|at| self.now >= at + REQUEST_GRACE)
+    }
+
+    /// How long it has served since its start, or since its last outage.
+    pub(super) fn seniority(&self) -> Duration {
+        let served = self.runner.as_ref().map_or(Duration::ZERO, |it| it.served);
+        let awake = self.woke_at.map_or(Duration::MAX, |at| self.now.saturating_sub(at));
+        served.saturating_sub(self.record.served_before_outage).min(awake)
     }
 
     /// What keeps the device of a service that has stopped here.

@@ -44,6 +44,7 @@ impl Service {
             uncounted: Duration::ZERO,
             well_at: None,
             sole_at: now,
+            unhindered_at: now,
             number: seed,
             acts: Vec::new(),
             runner: None,
@@ -71,7 +72,7 @@ impl Service {
             (self.runner, self.order, self.runner_is_due) = (None, None, now + RUNNER_GRACE);
             return;
         };
-        for text in [&mut report.trouble, &mut report.kept, &mut report.hazard] {
+        for text in [&mut report.trouble, &mut report.lapse, &mut report.kept, &mut report.hazard] {
             *text = text.as_deref().map(one_line);
         }
         self.record.plan = Some(report.plan.clone());
@@ -165,6 +166,7 @@ impl Service {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
+            seniority: (self.stage() == Stage::Running).then(|| self.seniority()),
             is_handing_over: self.is_wanted() && can_follow,
             is_peer_catching_up: has_the_sales && !self.outlook.is_level,
         }
@@ -235,6 +237,11 @@ impl Service {
     fn update_note(&mut self) {
         let (stage, unfit) = (self.stage(), self.unfit());
         self.ours.probe = if stage == Stage::Running { self.probe() } else { Probe::Unasked };
+        self.ours.lapse = self
+            .runner
+            .as_ref()
+            .and_then(|it| it.lapse.clone())
+            .filter(|_| stage == Stage::Running);
         self.ours.is_kept = self.kept().is_some();
         let (ours, record) = (&mut self.ours, &self.record);
         (ours.stage, ours.unfit, ours.is_failing) = (stage, unfit, self.failures.are_many());

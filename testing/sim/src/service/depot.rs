@@ -271,6 +271,11 @@ impl Depot {
         self.judge = judge;
 
         let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
+        let rival = &self.rooms[side.peer()];
+        let is_heard = probe == Probe::Answers && !self.tills_are_cut && !rival.is_paused;
+        let tells = !self.ailments[side.peer()].hides_seniority;
+        self.runners[side].report.rivals_seniority =
+            rival.brief.seniority.filter(|_| is_heard && tells);
         let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
         let watches = brief.watches || runner.report.stage == Stage::Running;
         runner.report.probe = if watches && is_probing { probe } else { Probe::Unasked };

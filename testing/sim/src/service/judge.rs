@@ -20,6 +20,8 @@ const SETTLING: Duration = Duration::from_secs(8);
 const ALARM: Duration = Duration::from_secs(35);
 /// A device that is not fenced is back within this, once its daemon is.
 const REATTACHING: Duration = Duration::from_secs(3);
+/// A kept device may hold up the other node for this long.
+const LAST_USER: Duration = Duration::from_secs(15);
 
 pub(super) struct Scene<'a> {
     pub(super) world: &'a World,
@@ -52,6 +54,8 @@ struct Knowledge {
     mounted_at: Duration,
     unmounted_at: Duration,
     detached_at: Duration,
+    /// When its own disk last had the newest data.
+    fit_at: Duration,
     /// When it last said that the service was stopped, and when it last did not.
     stopped_at: Duration,
     wanted_at: Duration,
@@ -168,6 +172,10 @@ impl Judge {
                 *asked = asked.checked_sub(1).expect("a request stops a seller once");
             }
             Some(Task::Halt) => self.check_halt(scene, side),
+            Some(Task::Detach) => assert!(
+                now + TURN >= known.fit_at.max(known.unlinked_at) + LAST_USER,
+                "{side} takes a file system from its user needlessly"
+            ),
             None => {}
         }
         match shown.contains(&Problem::Stopped) {
@@ -236,6 +244,9 @@ impl Judge {
             }
         }
         let status = scene.world.node(side).expect("it has just decided").status();
+        if status.state == State::Connected {
+            known.fit_at = now;
+        }
         known.is_behind = match status.freshness {
             Freshness::Behind => known.is_behind || status.rule != Some(Rule::NeitherWrote),
             Freshness::Current => false,

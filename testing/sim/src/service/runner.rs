@@ -12,6 +12,8 @@ use crate::{Side, World};
 #[derive(Clone, Copy, Default)]
 pub struct Ailments {
     pub unit_fails: bool,
+    /// It starts well, and systemd restarts it after each crash.
+    pub unit_crashes: bool,
     /// One unit sells, and another does not finish starting.
     pub start_hangs: bool,
     pub mount_is_busy: bool,
@@ -19,6 +21,8 @@ pub struct Ailments {
     pub fence_is_slow: bool,
     /// It has yet to notice what becomes of its device.
     pub runner_lags: bool,
+    /// As 0.2.0 does.
+    pub hides_seniority: bool,
 }
 
 #[derive(Default)]
@@ -46,12 +50,13 @@ impl Runner {
         self.report.stage = match task {
             Task::Fence => Stage::Fencing,
             Task::Start => Stage::Starting,
-            Task::Yield | Task::Halt => Stage::Stopping,
+            Task::Yield | Task::Halt | Task::Detach => Stage::Stopping,
         };
         if task == Task::Start {
             (self.started_at, self.attached_at, self.next_sale) = (now, now, now);
             self.report.never_mounted = true;
         }
+        self.is_mounted &= task != Task::Detach;
         let longest = if rng.bool() { 200 } else { 3000 };
         self.done_at = now + Duration::from_millis(rng.u64(..longest));
         (self.may_refuse, self.report.trouble) = (task == Task::Yield, None);
@@ -91,6 +96,7 @@ impl Runner {
         }
         let now = world.now();
         self.report.served = if self.has_mount() { now - self.started_at } else { Duration::ZERO };
+        self.report.lapse = ailments.unit_crashes.then(|| "the unit has crashed".into());
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {
             _ if now < self.done_at => {}

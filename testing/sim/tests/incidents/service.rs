@@ -70,6 +70,11 @@ fn a_standby_may_start_in_the_very_turn_in_which_the_address_first_answers() {
 }
 
 #[test]
+fn a_start_fails_if_the_address_answers_just_after_it_was_asked_for() {
+    service::run(1_000_003_014_176, false);
+}
+
+#[test]
 fn a_move_is_in_both_audit_logs_with_its_operator() {
     let mut depot = depot();
     move_to_b(&mut depot).unwrap();
@@ -613,9 +618,37 @@ fn a_request_does_not_end_an_alarm_that_has_been_raised() {
     assert_eq!(depot.problems(B), [Problem::NotServing]);
 }
 
-/// Open: T74.
 #[test]
-#[should_panic = "the earlier seller has stopped"]
+fn a_seller_that_woke_after_a_takeover_stops_however_late_it_hears_the_address() {
+    let mut depot = depot();
+    isolate(&mut depot);
+    depot.pause_daemon(A, true);
+    assert_starts(&mut depot, B, 30..32);
+    depot.run_for(5);
+    depot.pause_daemon(A, false);
+    depot.run_for(60);
+    depot.kill_daemon(A);
+    depot.start(A);
+    depot.run_for(60);
+    depot.tills_are_cut = false;
+    assert_nothing_starts(&mut depot, 5);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
+fn a_seller_that_wakes_makes_way_for_a_peer_that_tells_no_seniority() {
+    let mut depot = depot();
+    depot.ailments[B].hides_seniority = true;
+    isolate(&mut depot);
+    depot.pause_daemon(A, true);
+    assert_starts(&mut depot, B, 30..32);
+    depot.pause_daemon(A, false);
+    depot.tills_are_cut = false;
+    assert_nothing_starts(&mut depot, 5);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
 fn an_outage_that_ended_before_a_takeover_does_not_stop_the_earlier_seller() {
     let mut depot = depot();
     depot.pair.cut_link();
@@ -629,4 +662,39 @@ fn an_outage_that_ended_before_a_takeover_does_not_stop_the_earlier_seller() {
     depot.tills_are_cut = false;
     depot.run_for(10);
     assert!(depot.sellers().contains(&A), "the earlier seller has stopped");
+}
+
+fn keeping_a_device() -> Depot {
+    let mut depot = depot();
+    (depot.ailments[A].mount_is_busy, depot.ailments[A].unit_fails) = (true, true);
+    depot.run_for(25);
+    depot.until(|it| it.problems(A).contains(&Problem::Unsafe));
+    depot
+}
+
+#[test]
+fn a_device_is_not_kept_on_a_node_that_cannot_start() {
+    let mut depot = keeping_a_device();
+    depot.pair.break_disk(A);
+    assert_starts(&mut depot, B, 15..25);
+    assert_eq!(audited(&depot, A).last(), Some(&(ServiceStep::Stop, None)));
+}
+
+#[test]
+fn a_stop_is_refused_while_the_file_system_of_a_failed_service_is_in_use() {
+    for side in Side::BOTH {
+        let mut depot = keeping_a_device();
+        let refusal = Refusal::Failed("on a, the mount is busy".into());
+        assert_eq!(depot.ask(side, Ask::Stop), Err(refusal));
+        depot.ailments[A].unit_fails = false;
+        assert_starts(&mut depot, A, 0..32);
+    }
+}
+
+#[test]
+fn a_crash_loop_is_critical_on_both_nodes() {
+    let mut depot = depot();
+    depot.ailments[A].unit_crashes = true;
+    depot.run_for(1);
+    assert_eq!(Side::BOTH.map(|it| depot.problems(it)), [[Problem::NotServing]; 2]);
 }
