@@ -20,6 +20,8 @@ const SETTLING: Duration = Duration::from_secs(8);
 const ALARM: Duration = Duration::from_secs(35);
 /// A device that is not fenced is back within this, once its daemon is.
 const REATTACHING: Duration = Duration::from_secs(3);
+/// A seller that wakes has asked for its address within this.
+const FIRST_PROBE: Duration = Duration::from_secs(3);
 /// A kept device may hold up the other node for this long.
 const LAST_USER: Duration = Duration::from_secs(15);
 
@@ -262,7 +264,9 @@ impl Judge {
         match runner.report.stage {
             Stage::Fencing if scene.is_linked(side) => return,
             Stage::Starting if now < self.asked_at + NEWS => return,
+            // It cannot know yet who answers, or since when.
             _ if known.woke_at > runner.started_at
+                && now < known.woke_at + FIRST_PROBE
                 && runner.report.probe == Probe::Answers
                 && !scene.is_linked(side) =>
             {
