@@ -18,6 +18,8 @@ type Patience = (f64, &'static [Probe]);
 const FOR_LINK: Patience =
     (0.7, &[Probe::Scheduler, Probe::Silence, Probe::RoundTrip, Probe::Unacknowledged]);
 const FOR_PEER: Patience = (1.0, &Probe::ALL);
+/// A node that has itself stood still logs the split only as it wakes.
+const LOGGED_WITHIN: f64 = 0.2;
 
 /// The longest comes first. A link that loses packets counts as too slow as well.
 fn patiences(cause: Cause) -> &'static [Patience] {
@@ -40,12 +42,13 @@ fn covered<'a>(stalls: impl Iterator<Item = &'a Stall>, window: &Range<f64>) -> 
     sum
 }
 
-/// A probe misses the start of a stall, so it is enough that stalls cover half a patience, out of
-/// the two before the split.
+/// A probe misses the start of a stall, so it is enough that stalls cover half of the patience that
+/// ran out. One of them must last until the split, or the wait would have ended with it.
 fn explains<'a>(stalls: impl Iterator<Item = &'a Stall> + Clone, at: f64, cause: Cause) -> bool {
     patiences(cause).iter().any(|(patience, probes)| {
         let stalls = stalls.clone().filter(|stall| probes.contains(&stall.probe));
-        covered(stalls, &(at - 2.0 * patience..at)) >= patience / 2.0
+        covered(stalls.clone(), &(at - LOGGED_WITHIN..at)) > 0.0
+            && covered(stalls, &(at - LOGGED_WITHIN - patience..at)) >= patience / 2.0
     })
 }
 
@@ -187,6 +190,10 @@ mod tests {
         assert!(!explained(Probe::Disk, &[(9.0, 10.5)], Cause::Other));
         assert!(explained(Probe::Disk, &[(9.0, 10.5)], Cause::TooSlow));
         assert!(!explained(Probe::Disk, &[(9.6, 10.0), (9.6, 10.0)], Cause::TooSlow));
+        assert!(!explained(Probe::Disk, &[(7.0, 9.0)], Cause::TooSlow));
+        assert!(!explained(Probe::Silence, &[(7.0, 9.0), (9.95, 10.0)], Cause::Other));
+        assert!(!explained(Probe::Silence, &[(9.0, 9.7)], Cause::Other));
+        assert!(explained(Probe::Scheduler, &[(9.0, 9.9)], Cause::Other));
         assert!(explained(Probe::Disk, &[(8.8, 9.2), (9.6, 10.0)], Cause::TooSlow));
     }
 }
