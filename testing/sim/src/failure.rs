@@ -1,7 +1,8 @@
 //! Failures come in two grades, and either fails a run.
 //!
 //! A *grave* one is a lost write, a wrong read, a loss that is not reported or a false claim to be
-//! mirrored. It is a panic, and so is whatever else keeps a run from reaching its end.
+//! mirrored. It is a panic, and so is whatever else keeps a run from reaching its end. A false loss, a
+//! false divergence, an unanswered request and an endless meeting are grave too, but the run goes on.
 //! A *lesser* one is a needless error, close, copy or alarm. The run goes on after it, to show that
 //! it is only that.
 
@@ -10,13 +11,21 @@ use std::fmt;
 use std::panic::{self, AssertUnwindSafe, Location};
 use std::sync::Once;
 
-/// `assert!` for a lesser failure.
-macro_rules! lesser {
-    ($holds:expr, $($message:tt)+) => {
+/// `assert!` for a failure of this grade, after which the run goes on.
+macro_rules! check {
+    ($grade:ident, $holds:expr, $($message:tt)+) => {
         if !$holds {
-            $crate::failure::note_lesser(format!($($message)+));
+            $crate::failure::note_and_go_on($crate::failure::Grade::$grade, format!($($message)+));
         }
     };
+}
+
+macro_rules! grave {
+    ($($check:tt)+) => { check!(Grave, $($check)+) };
+}
+
+macro_rules! lesser {
+    ($($check:tt)+) => { check!(Lesser, $($check)+) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,11 +71,11 @@ pub fn judge<T>(case: impl FnOnce() -> T) -> (Option<T>, Vec<Failure>) {
 
 /// Outside [`judge`], as in a scripted test, nobody would look at a record, so this panics.
 #[track_caller]
-pub(crate) fn note_lesser(message: String) {
+pub(crate) fn note_and_go_on(grade: Grade, message: String) {
     if std::env::var_os("TWINVOL_SIM_TRACE").is_some() {
-        println!("lesser: {message}");
+        println!("{grade}: {message}");
     }
-    assert!(note(Grade::Lesser, &message, Some(Location::caller())), "{message}");
+    assert!(note(grade, &message, Some(Location::caller())), "{message}");
 }
 
 /// Returns whether a case is being judged.

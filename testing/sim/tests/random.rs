@@ -2,7 +2,7 @@
 
 use twinvol_sim::schedule::{
     BAD_READ_SEEDS, COLD_MAP_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, IMPATIENT_SEEDS, Kind,
-    ORDERING_SEEDS, SNAPSHOT_SEEDS, TRIM_SEEDS,
+    ORDERING_SEEDS, SHIPPED_SEEDS, SNAPSHOT_SEEDS, TRIM_SEEDS,
 };
 use twinvol_sim::search::Search;
 use twinvol_sim::{Coverage, runner};
@@ -87,6 +87,11 @@ fn schedules_keep_every_promise_with_discards_and_allocated_zeros() {
 #[test]
 fn schedules_keep_every_promise_when_the_only_writer_is_impatient() {
     run_some_of_each_kind(IMPATIENT_SEEDS);
+}
+
+#[test]
+fn schedules_keep_every_promise_with_the_shipped_settings() {
+    run_some_of_each_kind(SHIPPED_SEEDS.start);
 }
 
 #[test]

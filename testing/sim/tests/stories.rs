@@ -3,44 +3,43 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use twinvol_sim::failure::{Grade, judge};
+use twinvol_sim::failure::judge;
 use twinvol_sim::schedule::{Kind, TRIM_SEEDS};
 use twinvol_sim::story::Story;
 
-fn stories_in(folder: &str) -> Vec<PathBuf> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
-    // Git keeps no empty folder, so `open` is there only while a story is.
-    let entries = folder.read_dir().into_iter().flatten();
+fn stories() -> Vec<PathBuf> {
+    let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("stories").read_dir().unwrap();
     let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
     paths.retain(|path| path.extension().is_some_and(|it| it == "txt"));
     paths.sort();
+    assert!(!paths.is_empty());
     paths
 }
 
-/// A change to the core may hide such a failure, or fix it. Somebody has to say which.
-#[test]
-fn every_open_story_still_shows_a_grave_failure() {
-    for path in stories_in("stories/open") {
-        let text = std::fs::read_to_string(&path).unwrap();
-        let kind = text.lines().next().and_then(|line| line.strip_prefix("# grave: "));
-        let kind = kind.expect("its first line names the failure");
-        let failures = text.parse::<Story>().unwrap().run(2).failures;
-        let is_grave = failures.iter().any(|(_, it)| it.grade == Grade::Grave && it.kind == kind);
-        assert!(is_grave, "{} no longer fails; if it is fixed, move it up", path.display());
-    }
+fn read(path: &Path) -> Story {
+    std::fs::read_to_string(path).unwrap().parse().unwrap()
 }
 
 #[test]
-fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
-    let paths = stories_in("stories");
-    assert!(!paths.is_empty());
+fn the_known_issues_name_every_story_that_still_fails() {
+    let issues = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/known-issues.md");
+    let (issues, mut paths) = (std::fs::read_to_string(issues).unwrap(), stories());
+    paths.retain(|path| {
+        let name = format!("`{}`", path.file_stem().unwrap().display());
+        !read(path).known.is_empty() && !issues.contains(&name)
+    });
+    assert!(paths.is_empty(), "docs/known-issues.md lacks {paths:#?}");
+}
+
+#[test]
+fn no_story_fails_unless_it_is_listed_with_that_failure() {
     let mut complaints = String::new();
-    for path in paths {
-        let story: Story = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-        let (mut report, path) = (story.run(2), path.display());
+    for path in stories() {
+        let story = read(&path);
+        let (mut report, path) = (story.run(4), path.display());
         for kind in &story.known {
             let before = report.failures.len();
-            report.failures.retain(|(_, it)| it.grade == Grade::Grave || it.kind != *kind);
+            report.failures.retain(|(_, it)| it.kind != *kind);
             // A rare one can miss all of its first seeds after any change of timing.
             let shows_it =
                 |seed| judge(|| story.play(seed, false)).1.iter().any(|it| it.kind == *kind);

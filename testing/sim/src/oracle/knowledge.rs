@@ -291,11 +291,11 @@ impl Oracle {
         self.nodes[side].lost_since_seconds =
             times.min().unwrap_or(0).saturating_sub(CLOCK_LEADS[Side::B]);
         let has_loss = !status.losses.is_empty();
-        lesser!(
+        grave!(
             !has_loss || self.may_report_a_loss(),
             "{side} reports a loss, but nobody replaced a disk"
         );
-        lesser!(
+        grave!(
             status.possible_losses.is_empty() || self.may_report_a_loss(),
             "{side} reports a possible loss, but nobody replaced a disk"
         );

@@ -188,7 +188,7 @@ impl Oracle {
         let usual = self.config.history_generations as u64;
         // The newest half stays, whatever else is named.
         let most = || usual.max(usual / 2 + ALWAYS_NAMED) + self.may_be_named();
-        lesser!(
+        grave!(
             remembered <= usual || remembered <= most().min(4 * usual),
             "{side}'s history is unbounded"
         );
@@ -230,7 +230,7 @@ impl Oracle {
         {
             let is_refused =
                 sight.node.problems().iter().any(|(it, _)| *it == Problem::MirroringRefused);
-            lesser!(
+            grave!(
                 !is_refused || self.may_lack_a_source(),
                 "{side} refuses its peer: {:?}",
                 status.rule
@@ -270,9 +270,9 @@ impl Oracle {
     fn check_verdict(&self, side: Side, rule: Option<Rule>, outdated: bool) {
         let may_be_old = self.since_level.replacement || self.nodes[side].disk.bypassed;
         let may_be_old = may_be_old || self.may_have_forgotten();
-        lesser!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
+        grave!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
-        lesser!(
+        grave!(
             !is_old || self.replaced_at > 0 || self.rewritten || self.may_have_forgotten(),
             "{side} finds an old disk, but none was put in"
         );
@@ -281,7 +281,7 @@ impl Oracle {
     /// `status` goes on showing a rule after its cause has ended, so only a new one is held to this.
     fn check_new_verdict(&self, side: Side, rule: Option<Rule>) {
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
-        lesser!(
+        grave!(
             !is_old || self.marks_may_be_void() || self.since_level.divergence,
             "{side} finds an old disk, but none was put in since the pair was level"
         );
@@ -441,7 +441,7 @@ impl Oracle {
         };
         let idle = Side::BOTH.into_iter().find(|&side| !may_be_ahead(side));
         if let Some(idle) = idle.filter(|_| !self.history_may_prove_nothing()) {
-            lesser!(false, "a false divergence: {idle} has no write that its peer lacks");
+            grave!(false, "a false divergence: {idle} has no write that its peer lacks");
         }
     }
 

@@ -50,6 +50,9 @@ pub const ORDERING_SEEDS: Range<u64> = 11_000_000_000_000..12_000_000_000_000;
 /// In these only some reads fail, or return wrong bytes, under the sweep and under a start too.
 pub const BAD_READ_SEEDS: Range<u64> = 17_000_000_000_000..18_000_000_000_000;
 
+/// These have the times and limits that a daemon is shipped with. Every other has snapshots too.
+pub const SHIPPED_SEEDS: Range<u64> = 19_000_000_000_000..20_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -329,11 +332,17 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         _ => {}
     }
     let has_snapshots = SNAPSHOT_SEEDS.contains(&seed)
-        || ([BAD_READ_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS]
+        || ([BAD_READ_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS, SHIPPED_SEEDS]
             .iter()
             .any(|it| it.contains(&seed))
             && seed % 2 == 1);
-    if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
+    if SHIPPED_SEEDS.contains(&seed) {
+        // Beside so small a volume, only a small store and small batches ever reach their limits.
+        let Config { store, resync_batch_blocks, access, auto_merge, audited, .. } = setup.config;
+        let shipped = Config::default();
+        setup.config = Config { store, resync_batch_blocks, access, auto_merge, audited, ..shipped };
+        setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
+    } else if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the short patience, it leaves at every step of everything.
         let (short, part) = (Config::impatient(), pick(&mut rng, &[1, 1, 10]));
         setup.config.patience = short.patience / part;

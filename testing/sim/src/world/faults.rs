@@ -388,14 +388,14 @@ impl World {
         let before = self.link.last_id;
         self.run_for(Duration::from_secs(3));
         let meetings = self.link.last_id - before;
-        lesser!(meetings < 4, "the nodes meet for ever: {meetings} times in 3 s");
+        grave!(meetings < 4, "the nodes meet for ever: {meetings} times in 3 s");
         for side in Side::BOTH {
             let state = self.state(side);
             let is_empty =
                 |node: &Node| node.status().freshness_reason.contains("this disk is empty");
             let may_wait = state == Some(State::Joining) || self.node(side).is_none_or(is_empty);
             let waits = self.oracle.outstanding_requests(side) > 0;
-            lesser!(!waits || may_wait, "{side} leaves a request unanswered: {state:?}");
+            grave!(!waits || may_wait, "{side} leaves a request unanswered: {state:?}");
         }
     }
 

@@ -37,7 +37,7 @@ use crate::{Coverage, Side};
 pub(crate) const CLOCK_LEADS: [u64; 2] = [1, 1001];
 
 /// See [`Setup::new`].
-pub const TWIN: &str = "TWINVOL_SIM_IMPATIENT";
+pub const TWIN: &str = "TWINVOL_SIM_PATIENCE";
 
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
@@ -98,16 +98,20 @@ impl Setup {
     }
 
     /// Its nodes wait for each other, so that a test can keep a write in flight for as long as it needs.
-    /// With [`TWIN`] in the environment, they have the short settings.
+    /// With [`TWIN`] in the environment, they have the patience that it names: `short` or `shipped`.
     pub fn new(seed: u64, layout: Layout) -> Setup {
-        let is_twin = std::env::var_os(TWIN).is_some();
+        let times = match std::env::var(TWIN).as_deref() {
+            Ok("short") => Config::impatient(),
+            Ok("shipped") => Config::default(),
+            Ok(other) => panic!("{TWIN} is `short` or `shipped`, and not `{other}`"),
+            Err(_) => Config { patience: Duration::ZERO, ..Config::impatient() },
+        };
         let config = Config {
-            patience: if is_twin { Config::impatient().patience } else { Duration::ZERO },
             store: tuning_for(&layout),
             resync_batch_blocks: 2,
             scrub_bytes_per_second: 0,
             audited: true,
-            ..Config::impatient()
+            ..times
         };
         Setup {
             seed,

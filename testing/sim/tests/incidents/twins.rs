@@ -1,4 +1,5 @@
-//! The incidents are told of nodes that wait for each other. Their twins have a daemon's patience.
+//! The incidents are told of nodes that wait for each other. Their twins have the short patience, or the
+//! shipped one.
 
 use std::process::Command;
 use std::time::Duration;
@@ -51,24 +52,33 @@ pub(crate) fn short_hang() -> Duration {
     millis(if is_twin() { 200 } else { 2000 })
 }
 
-fn run_twins<'a>(filters: impl IntoIterator<Item = &'a str>) {
+fn run_twins<'a>(patience: &str, filters: impl IntoIterator<Item = &'a str>) {
     let mut tests = Command::new(std::env::current_exe().unwrap());
     let output =
-        tests.env(TWIN, "1").args(["-q", "--test-threads=4"]).args(filters).output().unwrap();
-    assert!(output.status.success(), "with {TWIN}=1: {}", String::from_utf8_lossy(&output.stdout));
+        tests.env(TWIN, patience).args(["-q", "--test-threads=4"]).args(filters).output().unwrap();
+    assert!(output.status.success(), "with {TWIN}={patience}: {}", String::from_utf8_lossy(&output.stdout));
+}
+
+fn run_most_twins(patience: &str) {
+    let skipped = [&["twins::"], ABOUT_WAITING, END_OTHERWISE, LONG].concat();
+    run_twins(patience, skipped.into_iter().flat_map(|name| ["--skip", name]));
+    run_twins(patience, IN_FLIGHT.iter().copied());
 }
 
 #[test]
 fn the_incidents_end_the_same_when_the_only_writer_is_impatient() {
-    let skipped = [&["twins::"], ABOUT_WAITING, END_OTHERWISE, LONG].concat();
-    run_twins(skipped.into_iter().flat_map(|name| ["--skip", name]));
-    run_twins(IN_FLIGHT.iter().copied());
+    run_most_twins("short");
+}
+
+#[test]
+fn the_incidents_end_the_same_with_the_shipped_patience() {
+    run_most_twins("shipped");
 }
 
 /// Each is now and then ten times as slow as usual.
 #[test]
 fn the_only_writer_stays_beside_a_jittery_link_or_disk() {
-    run_twins([
+    run_twins("short", [
         "patience::a_distant_link_",
         "patience::a_link_with_room_for_several_times_its_load",
         "patience::a_link_that_is_both_distant_and_modest",
