@@ -54,10 +54,14 @@ pub(crate) const BLOCK: u64 = 4096;
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const TIB: u64 = 1 << 40;
 
+/// With `TWINVOL_SHIPPED` in the environment, its nodes have the patience that they are shipped with.
 pub(crate) fn depot() -> Builder {
     wait_for_turn();
     // Or else one incident's load would slow the resync of another.
     let builder = Pair::builder(BINARY).config("machine_budget = 'off'");
+    if std::env::var_os("TWINVOL_SHIPPED").is_some() {
+        return builder;
+    }
     // They also share a disk, on which one's load can stall a single node of another.
     builder.config("patience = '30ms'\npeer_patience = '10s'")
 }

@@ -36,7 +36,7 @@ pub use node::{Node, Settings};
 pub use pair::{Builder, Pair, Side, unused_address};
 pub use process::{Output, Process, run, tied_command};
 pub use threads::{RaiseOnDrop, join};
-pub use twins::{is_twin, run_as_twin};
+pub use twins::{Twin, is_twin};
 pub use twinvol_nbd_client as nbd;
 pub use usage::Usage;
 

@@ -90,9 +90,7 @@ impl Node {
         let text = fs::read_to_string(&path).expect("the configuration is readable");
         let mut config = text.parse().expect("the configuration is TOML");
         merge(&mut config, toml.parse().expect("the addition is TOML"));
-        if crate::twins::is_twin() {
-            merge(&mut config, crate::twins::SHORT_SETTINGS.parse().expect("they are TOML"));
-        }
+        crate::twins::overrule(&mut config);
         fs::write(&path, config.to_string()).expect("the configuration is writable");
     }
 

@@ -46,6 +46,8 @@ struct SimFile {
     unreadable: BTreeSet<usize>,
     /// Pages that were punched out, and take no room until they are written again.
     holes: BTreeSet<usize>,
+    /// Pages of the store's own records, as a flipped bit has left them.
+    flipped: BTreeMap<usize, Bytes>,
 }
 
 impl SimFile {
@@ -357,10 +359,23 @@ impl SimDisk {
         let mut page = file.durable[index].as_deref().unwrap_or(&ZEROS).to_vec();
         // Aim at the part that is in use: most of a page of metadata is padding.
         let used = page.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        let is_record = content::owner(&page).is_none();
         page[rng.usize(..=used)] ^= 1 << rng.u8(..8);
-        let change = Change::Page(index, page.into());
+        let page = Bytes::from(page);
+        file.flipped.extend(is_record.then(|| (index, page.clone())));
+        let change = Change::Page(index, page);
         change.apply(&mut file.durable);
         change.apply(&mut file.visible);
+    }
+
+    /// Two pages of one file's records are damaged, and neither has been written again.
+    pub(crate) fn may_be_beyond_parity(&self) -> bool {
+        self.files.iter().any(|file| {
+            let lasts = |(index, page): &(&usize, &Bytes)| {
+                file.durable.get(**index).is_some_and(|it| it.as_ref() == Some(*page))
+            };
+            file.flipped.iter().filter(lasts).count() >= 2
+        })
     }
 }
 

@@ -35,7 +35,8 @@ pub fn run(cases: Range<u64>, threads: usize, case: impl Fn(u64) -> Coverage + S
 impl Report {
     /// How many cases had a grave failure, and how many had only lesser ones.
     pub fn grave_and_lesser(&self) -> (usize, usize) {
-        let grave = self.failures.iter().filter(|(_, it)| it.grade == Grade::Grave).count();
+        let grave = self.failures.iter().filter(|(_, it)| it.grade == Grade::Grave);
+        let grave = BTreeSet::from_iter(grave.map(|(case, _)| case)).len();
         let failed = BTreeSet::from_iter(self.failures.iter().map(|(case, _)| case)).len();
         (grave, failed - grave)
     }

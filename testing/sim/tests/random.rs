@@ -139,7 +139,7 @@ fn schedules_keep_every_promise_while_the_volume_grows() {
 
 #[test]
 fn schedules_keep_every_promise_while_the_volume_is_put_in_order() {
-    let seeds = ORDERING_SEEDS.start..ORDERING_SEEDS.start + 100;
+    let seeds = ORDERING_SEEDS.start..ORDERING_SEEDS.start + 250;
     for kind in Kind::ALL {
         let report = runner::run(seeds.clone(), threads(), |seed| kind.run(seed, false));
         let failures = report.describe_failures(|seed| format!("replay {seed}{}", kind.flag()));

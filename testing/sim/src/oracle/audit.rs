@@ -38,7 +38,7 @@ impl Oracle {
         }
         let offline = match Offline::open(disk) {
             Ok(offline) => offline,
-            Err(_) if self.may_refuse_to_open(side) => return Vec::new(),
+            Err(_) if disk.may_be_beyond_parity() => return Vec::new(),
             Err(error) => panic!("after a power loss on {side}: {error}"),
         };
         let copies = offline.copies();

@@ -288,22 +288,37 @@ impl Oracle {
             (Command::Verify(_), Some(Ok(Answer::Verified(found)))) => {
                 let damage = self.damage.iter().filter(|damage| !damage.is_gone);
                 let damaged = BTreeSet::from_iter(damage.map(|damage| damage.block));
-                // Reads of such a copy show whether it may have those holes.
-                let lists_holes = |(id, image): (&CopyId, &Image)| {
-                    self.nodes.iter().any(|it| match it.listed.get(id) {
-                        Some(Listed::Doubt) => image.lists_holes,
-                        listed => listed == Some(&Listed::WithHoles),
-                    })
-                };
-                let has_holes = !self.damage.is_empty() || self.copies.iter().any(lists_holes);
                 assert!(
                     found.differing_blocks <= damaged.len() as u64
-                        && (found.damaged_copy_blocks == 0 || has_holes),
+                        && found.damaged_copy_blocks <= self.most_damaged_copy_blocks(),
                     "a level pair differs: {found:?}"
                 );
             }
             _ => {}
         }
+    }
+
+    /// Each version answers for its own damage, and for as many holes as it lists and may have.
+    fn most_damaged_copy_blocks(&self) -> u64 {
+        let damaged = |version: &Version| {
+            let blocks = BTreeSet::from_iter(self.damage.iter().map(|damage| damage.block));
+            blocks.into_iter().filter(|&it| self.damage_in(it, version).next().is_some()).count()
+        };
+        let holes = |(id, image): (&CopyId, &Image)| {
+            let listed = self.nodes.iter().filter_map(|it| match it.listed.get(id)? {
+                Listed::Doubt if image.lists_holes => Some(image.listed_as.as_ref()?.1),
+                Listed::WithHoles if image.may_be_orphaned || self.was_full(image.made) => {
+                    it.disk.holes.get(id).copied()
+                }
+                _ => None,
+            });
+            listed.max().unwrap_or(0)
+        };
+        let unknown = self.unknown();
+        let copies = self.copies.values().map(|it| if it.is_ambiguous { &unknown } else { it });
+        let snapshots = self.snapshots.known().filter_map(|(_, id)| self.snapshots.version(id));
+        let versions = copies.map(|it| &it.version).chain(snapshots);
+        versions.map(damaged).sum::<usize>() as u64 + self.copies.iter().map(holes).sum::<u64>()
     }
 
     /// An operator has been told that both nodes hold this decision.

@@ -33,7 +33,7 @@
 //! |---|---|---|---|
 //! | 14a | A request fails, or an opening is denied, if no disk in reach is usable and current | The block holds one value, or another, on the disk that is out of reach. Any answer is wrong in one. A write that finds no disk or no room cannot be made durable in either | [`Oracle::excuses`], `Oracle::client_opened` |
 //! | 14b | A write fails after its node stood still, or after it waited for a guest's memo, if the peer may have written that block | In one the peer's write came before this one was sent, and in the other after it was given up. The marks are the same, and in the second it must not land. The oracle lets this pass also for writes to the block that the node could have told apart | [`Oracle::may_be_overtaken`] |
-//! | 15 | A disk cannot be opened after a bit has flipped in the store's own records | The record put a block in one place, or in another, before it was damaged beyond its parity. The oracle does not count the damage, so it also lets pass a refusal after some that could be mended | [`Oracle::may_refuse_to_open`] |
+//! | 15 | A disk cannot be opened while two pages of one file of the store's own records are damaged | The record put a block in one place, or in another, before it was damaged beyond its parity. The oracle does not know where frames end, so the two pages need not share one | `SimDisk::may_be_beyond_parity` |
 //! | 16 | A holder is evicted at a meeting, if the other side has written or holds, or as a disk that was given up comes back. One that is away is fenced when another client writes | In one its next write rests on a block that the other has since changed, and in the other it does not. NBD shows no cache, so the node has seen the same. The first must be refused | `Oracle::may_be_superseded` |
 //!
 //! There are also two things that cannot be seen from outside. A pair that merges by itself says only
@@ -175,7 +175,6 @@ impl Oracle {
 
     /// `page` is about to be damaged for good.
     pub(crate) fn page_damaged(&mut self, side: Side, page: &[u8]) {
-        self.nodes[side].disk.records_damaged |= content::owner(page).is_none();
         self.note_damage(side, page, self.is_level(), false);
     }
 
@@ -304,10 +303,6 @@ impl Oracle {
     fn may_hold(&self, version: &Version, damage: &Damage) -> bool {
         let mut cells = (damage.block * CELLS..).zip(damage.values);
         cells.all(|(cell, value)| version.objection(cell, value, &self.writes).is_none())
-    }
-
-    pub(crate) fn may_refuse_to_open(&self, side: Side) -> bool {
-        self.nodes[side].disk.records_damaged
     }
 
     /// A disk or a volume has been replaced, and the pair has not been level since.
@@ -640,7 +635,7 @@ impl Oracle {
             || self.orders.iter().any(|(_, order, _)| order.merge)
     }
 
-    fn was_full(&self, since: Tick) -> bool {
+    pub(super) fn was_full(&self, since: Tick) -> bool {
         self.nodes.iter().any(|watched| watched.full.since(since))
     }
 }

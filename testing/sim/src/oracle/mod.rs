@@ -83,8 +83,6 @@ pub(crate) struct Owed {
     is_unopened_backup: bool,
     /// Of its replica.
     fed: copies::Fed,
-    /// A bit has flipped in the store's own records.
-    records_damaged: bool,
     known: knowledge::Knowledge,
     /// What the memo knows without this disk's note, until a node has read both, and has saved that.
     known_without_note: Option<knowledge::Knowledge>,

@@ -340,7 +340,8 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         // Beside so small a volume, only a small store and small batches ever reach their limits.
         let Config { store, resync_batch_blocks, access, auto_merge, audited, .. } = setup.config;
         let shipped = Config::default();
-        setup.config = Config { store, resync_batch_blocks, access, auto_merge, audited, ..shipped };
+        setup.config =
+            Config { store, resync_batch_blocks, access, auto_merge, audited, ..shipped };
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
     } else if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the short patience, it leaves at every step of everything.

@@ -95,7 +95,7 @@ impl World {
                 self.close_memo(side);
                 self.coverage.count("recovery", "refused");
                 assert!(
-                    is_blind || self.oracle.may_refuse_to_open(side),
+                    is_blind || self.machines[side].disk.may_be_beyond_parity(),
                     "{side} cannot start: {error}"
                 );
             }
@@ -160,7 +160,10 @@ impl World {
         let opened = match Opened::open(&mut machine.disk, &config, &stranded) {
             Ok(opened) => opened,
             Err(error) => {
-                assert!(self.oracle.may_refuse_to_open(side), "{side}'s disk is unfit: {error}");
+                assert!(
+                    self.machines[side].disk.may_be_beyond_parity(),
+                    "{side}'s disk is unfit: {error}"
+                );
                 self.kill(side);
                 return false;
             }
@@ -384,7 +387,11 @@ impl World {
                 }
             }
         }
-        self.run_for(Duration::from_secs(12));
+        // A node waits for its last disk, or for a page of the map on it, as long as it is set to.
+        let hangs = self.machines.iter().any(|it| it.hung.is_some() || it.fails_reads);
+        let waits =
+            if hangs { self.setup.config.last_disk_timeout } else { Duration::from_secs(7) };
+        self.run_for(waits + Duration::from_secs(5));
         let before = self.link.last_id;
         self.run_for(Duration::from_secs(3));
         let meetings = self.link.last_id - before;

@@ -177,7 +177,7 @@ fn a_lossy_link_costs_the_only_writer_100_ms() {
 
 #[test]
 fn the_first_losses_of_a_link_never_cost_the_only_writer_100_ms() {
-    for seed in (2..50).chain([295, 406, 432]) {
+    for seed in 2..2000 {
         let mut pair = selling_with(Setup::new(seed, Layout::dense(32)), B);
         let mut till = Till::open(&mut pair, B);
         pair.lose_packets(30);

@@ -10,6 +10,7 @@ fn sellers(setup: fn(u64) -> Setup) -> impl Iterator<Item = (Pair, Side)> {
     (0..12).map(move |seed| {
         let (mut setup, side) = (setup(seed), Side::BOTH[usize::from(seed % 2 == 1)]);
         setup.config.patience = Config::impatient().patience;
+        setup.config.peer_patience = Config::impatient().peer_patience;
         setup.config.link_timeout = millis(if seed % 4 < 2 { 700 } else { 5000 });
         let mut pair = Pair::level_with(setup);
         pair.write(side, 0);

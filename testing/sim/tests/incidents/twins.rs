@@ -56,7 +56,11 @@ fn run_twins<'a>(patience: &str, filters: impl IntoIterator<Item = &'a str>) {
     let mut tests = Command::new(std::env::current_exe().unwrap());
     let output =
         tests.env(TWIN, patience).args(["-q", "--test-threads=4"]).args(filters).output().unwrap();
-    assert!(output.status.success(), "with {TWIN}={patience}: {}", String::from_utf8_lossy(&output.stdout));
+    assert!(
+        output.status.success(),
+        "with {TWIN}={patience}: {}",
+        String::from_utf8_lossy(&output.stdout)
+    );
 }
 
 fn run_most_twins(patience: &str) {
@@ -78,10 +82,13 @@ fn the_incidents_end_the_same_with_the_shipped_patience() {
 /// Each is now and then ten times as slow as usual.
 #[test]
 fn the_only_writer_stays_beside_a_jittery_link_or_disk() {
-    run_twins("short", [
-        "patience::a_distant_link_",
-        "patience::a_link_with_room_for_several_times_its_load",
-        "patience::a_link_that_is_both_distant_and_modest",
-        "patience::two_disks_that_are_both_slow",
-    ]);
+    run_twins(
+        "short",
+        [
+            "patience::a_distant_link_",
+            "patience::a_link_with_room_for_several_times_its_load",
+            "patience::a_link_that_is_both_distant_and_modest",
+            "patience::two_disks_that_are_both_slow",
+        ],
+    );
 }
