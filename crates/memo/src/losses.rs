@@ -55,9 +55,12 @@ impl dyn Keeper {
         watermark.write_numbers().filter(|&write| !is_had(write)).collect()
     }
 
+    /// A possible loss does not account for its writes, which may yet be shown to be gone.
     pub(crate) fn is_accounted_for(&self, id: LossId) -> bool {
-        self.memo().is_written_off(id)
-            || self.memo().losses.iter().flat_map(NotedLoss::ids).any(|it| it == id)
+        let names = |it: &NotedLoss| {
+            it.other == Some(id) || (!it.is_only_possible() && it.ids().any(|it| it == id))
+        };
+        self.memo().is_written_off(id) || self.memo().losses.iter().any(names)
     }
 
     pub(crate) fn unaccounted(&self, writes: &Tip) -> Tip {
@@ -104,7 +107,7 @@ impl dyn Keeper {
     }
 
     /// At a meeting of two disks, once the peer's copies are listed here, and its watermark has been heard.
-    pub fn find_losses(&mut self, peer: &PeerView, name: &str) {
+    pub fn find_losses(&mut self, peer: &PeerView, name: &str, its_open: &[NotedLoss]) {
         // Two empty directories are as a rule two missing mounts. The pair refuses to start, and
         // the loss is recorded if an operator accepts a blank volume.
         // A peer that was being filled may have a whole version all the same, which can end a loss.
@@ -132,7 +135,7 @@ impl dyn Keeper {
         let has_time = sizes_hold || !self.has_no_time(&self.tip().union(peer.tip), level);
         self.widen_losses(&gone, level.filter(|_| has_time), sizes_hold);
         for (writes, loss) in losses {
-            let doubt = self.doubt_about(&writes, peer);
+            let doubt = self.doubt_about(&writes, peer, its_open);
             self.record(writes, doubt, loss);
         }
 
@@ -165,9 +168,16 @@ impl dyn Keeper {
 
     /// Names a possible loss, if the peer's volume may have these writes after all: this node has only heard
     /// of them, and the history has a gap after them. See N57 for why no bounded record can tell.
-    fn doubt_about(&self, writes: &Tip, peer: &PeerView) -> Option<LossId> {
+    fn doubt_about(&self, writes: &Tip, peer: &PeerView, its_open: &[NotedLoss]) -> Option<LossId> {
+        // What the peer misses includes what it only doubts.
+        let is_only_doubted = |write: &WriteNumber| {
+            let id = LossId::of_write(*write);
+            let mut naming = its_open.iter().filter(|it| it.ids().any(|it| it == id)).peekable();
+            naming.peek().is_some() && naming.all(NotedLoss::is_only_possible)
+        };
+        let missed = peer.misses.write_numbers().filter(|it| !is_only_doubted(it)).collect();
         let may_be_there = |write| {
-            !self.history().has(&self.watermark().union(peer.misses), write)
+            !self.history().has(&self.watermark().union(&missed), write)
                 && self.history().surely_lacked(peer.tip, &Tip::from_iter([write])).is_none()
         };
         let last = LossId::of_write(writes.write_numbers().next_back()?);
@@ -213,7 +223,8 @@ impl dyn Keeper {
 
     pub(crate) fn record(&mut self, writes: Tip, other: Option<LossId>, loss: Loss) {
         let new = NotedLoss { writes: self.bounded(&writes), other, loss };
-        if new.ids().all(|id| self.is_accounted_for(id)) {
+        let is_known = |id| self.is_accounted_for(id);
+        if new.ids().all(is_known) || (new.is_only_possible() && new.other.is_some_and(is_known)) {
             return;
         }
         self.announce_loss(&new);

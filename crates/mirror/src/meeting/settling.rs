@@ -137,7 +137,7 @@ impl<'a> Hellos<'a> {
         if both_have_disks {
             let knew_of_import = versions.would_import_over_replica(peer.tip);
             theirs.copies.hear(versions, &ours.copies)?;
-            versions.memo_mut().find_losses(&peer, &name);
+            versions.memo_mut().find_losses(&peer, &name, &its_open);
             versions.settle(&peer);
             versions.memo_mut().raise_watermark_to_base();
             versions.memo_mut().forget_settled_unsure();
