@@ -96,7 +96,8 @@ impl World {
     /// It comes before any client's read, which would mend them too.
     fn check_holes_are_mended(&mut self) {
         if self.oracle.has_read_errors() {
-            self.run_until(PATIENCE, |world| {
+            // The pause between a node's tries doubles, so it can be as long as the fault was.
+            self.run_until(PATIENCE.max(2 * self.left_bad_for), |world| {
                 let mut nodes = Side::BOTH.into_iter().filter_map(|side| world.node(side));
                 nodes.all(|node| node.status().peer_unmirrored_blocks == 0 && node.is_at_rest())
             });

@@ -391,7 +391,8 @@ impl World {
         let hangs = self.machines.iter().any(|it| it.hung.is_some() || it.fails_reads);
         let waits =
             if hangs { self.setup.config.last_disk_timeout } else { Duration::from_secs(7) };
-        self.run_for(waits + Duration::from_secs(5));
+        self.left_bad_for = waits + Duration::from_secs(5);
+        self.run_for(self.left_bad_for);
         let before = self.link.last_id;
         self.run_for(Duration::from_secs(3));
         let meetings = self.link.last_id - before;

@@ -251,6 +251,8 @@ pub struct World {
     now: Duration,
     /// The effects of the last fault may be felt until then.
     uneasy_until: Duration,
+    /// How long the disks were left bad at the end.
+    pub(crate) left_bad_for: Duration,
     /// By time, and then by the order of scheduling.
     agenda: BTreeMap<(Duration, u64), Due>,
     last_id: u64,
@@ -280,6 +282,7 @@ impl World {
             longest_turn: 0,
             now: Duration::ZERO,
             uneasy_until: Duration::ZERO,
+            left_bad_for: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_id: 0,
             machines: Default::default(),
