@@ -689,3 +689,23 @@ fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     pair.assert_level(&record);
     assert_mentions(&pair.a.log(), "the disk is full, and refused a write of");
 }
+
+#[test]
+fn no_snapshot_that_only_this_node_has_is_emptied_away() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    disk.fill_but_for(104 * MIB);
+    let mut record = Record::written(&pair.a, 0..20_000);
+    pair.separate();
+    pair.b.run("snapshot", &["mon"]).ok();
+    record.write(&pair.a, 0..20_000);
+    sweep(&pair.a);
+    pair.link().heal();
+    wait_for_problem(&pair.b, "twinvol empty");
+    pair.b.wait_until("it is a guest", PATIENCE, |status| status["serving_through_peer"] == true);
+    assert_mentions(&pair.b.run("empty", &["--yes"]).refused(), "first: mon");
+    pair.b.run("release", &["mon", "--yes"]).ok();
+    pair.b.run("empty", &["--yes"]).ok();
+    pair.assert_level(&record);
+}

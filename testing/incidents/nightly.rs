@@ -402,3 +402,31 @@ fn a_stopped_node_whose_files_are_copies_gives_no_snapshot_as_a_backup() {
     let export = "mv b old; cp -a old b; b export --snapshot night night.img";
     assert_mentions(&depot.run(export).refused(), "not current");
 }
+
+/// It reads on after a restart, in which block 0 goes from ones to twos and the snapshot `s` is taken anew.
+fn assert_a_reconnecting_reader_sees_no_later_moment(export: &str) {
+    let pair = depot().start();
+    let run = |script: &str| on(&pair, &pair.a, script).ok();
+    pair.a.client().write(0, &[1; 512]).unwrap();
+    run("a snapshot s");
+    let mut reader = Qemu::reading(&pair.a, export);
+    assert!(reader.dump_start().contains("01 01"));
+    pair.a.stop();
+    pair.a.start();
+    pair.wait_for("connected");
+    pair.a.client().write(0, &[2; 512]).unwrap();
+    run("a release s --yes; a snapshot s");
+    assert!(!reader.dump_start().contains("02 02"), "it has read a later moment");
+}
+
+#[test]
+#[should_panic(expected = "it has read a later moment")]
+fn a_backup_that_reconnects_is_not_torn() {
+    assert_a_reconnecting_reader_sees_no_later_moment("depot@now");
+}
+
+#[test]
+#[should_panic(expected = "it has read a later moment")]
+fn a_snapshots_reader_that_reconnects_gets_no_later_one_of_that_name() {
+    assert_a_reconnecting_reader_sees_no_later_moment("depot@s");
+}

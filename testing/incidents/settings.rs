@@ -250,4 +250,7 @@ fn the_fleet_refuses_a_nodes_old_key_once_it_has_seen_the_new() {
     let (code, status) = fleet.json(&["status"]);
     assert_eq!(code, 1);
     assert_mentions(&status.to_string(), "not the inventory's");
+    let link = pair.scratch().join("link");
+    std::os::unix::fs::symlink(fleet.file("inventory"), &link).unwrap();
+    assert_eq!(fleet.json(&["status", "--inventory", text(&link)]).0, 1);
 }

@@ -203,6 +203,12 @@ pub(super) fn empty(directory: &Directory, consent: &Consent) -> Result<()> {
          one disk only, and {node} serves nothing without the link.\n  A client that still \
          holds the old volume is disconnected and fenced."
     );
+    let only_here = report.snapshots.iter().filter(|it| it.on_one_disk && it.complete);
+    let only_here = Vec::from_iter(only_here.map(|it| it.name.as_str())).join(", ");
+    ensure!(
+        only_here.is_empty(),
+        "the other node may lack these snapshots, so `twinvol export` and `twinvol release` them first: {only_here}"
+    );
     confirm(&consequences, consent.yes)?;
     client::ask(directory, &Query::Empty)?;
     if consent.json {

@@ -23,7 +23,24 @@ impl Qemu {
     }
 
     /// `command` runs `qemu-io`, on some host or as some user.
-    pub(crate) fn attach_with(mut command: Command, address: &Address) -> Qemu {
+    pub(crate) fn attach_with(command: Command, address: &Address) -> Qemu {
+        Qemu::open(command, address, "")
+    }
+
+    pub(crate) fn reading(node: &Node, export: &str) -> Qemu {
+        let mut command = node.command("qemu-io");
+        command.arg("--read-only");
+        Qemu::open(command, &node.settings.nbd, export)
+    }
+
+    /// The first bytes in hex, or the error.
+    pub(crate) fn dump_start(&mut self) -> String {
+        writeln!(self.commands, "read -v 0 16").unwrap();
+        let mut lines = (&mut self.output).lines().map(Result::unwrap);
+        lines.find(|it| it.contains("00000000:") || it.contains("failed")).unwrap()
+    }
+
+    fn open(mut command: Command, address: &Address, export: &str) -> Qemu {
         let server = match address {
             Address::Unix(path) => format!("server.type=unix,server.path={}", text(path)),
             Address::Tcp(address) => {
@@ -31,7 +48,8 @@ impl Qemu {
                 format!("server.type=inet,server.host={host},server.port={port}")
             }
         };
-        let options = format!("driver=nbd,{server},reconnect-delay={}", PATIENCE.as_secs());
+        let options =
+            format!("driver=nbd,{server},export={export},reconnect-delay={}", PATIENCE.as_secs());
         let ((input, commands), (output, results)) = (io::pipe().unwrap(), io::pipe().unwrap());
         command.args(["--image-opts", &options]).stdin(input).stdout(results);
         let process = Process::spawn(command);

@@ -15,7 +15,7 @@ use super::inventory::Inventory;
 use super::survey::Pair;
 
 fn beside(inventory: &Path) -> PathBuf {
-    inventory.with_added_extension("keys")
+    inventory.canonicalize().unwrap_or_else(|_| inventory.into()).with_added_extension("keys")
 }
 
 pub(super) fn apply(path: &Path, inventory: &mut Inventory) -> Result<()> {

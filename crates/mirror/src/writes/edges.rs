@@ -24,8 +24,8 @@ pub(super) enum Edges {
 /// The blocks whose present data goes into a write's change.
 pub(super) enum Needs {
     Edges,
-    /// It has taken effect, and must leave these as they are: its edges, and those that no longer
-    /// have its data.
+    /// It has taken effect, and must leave these as they are: its edges, and those that may no
+    /// longer have its data.
     Kept(Vec<u32>),
     /// So much has been written where it trimmed that no message could hold it.
     TooMuch,
@@ -34,7 +34,7 @@ pub(super) enum Needs {
 }
 
 impl Needs {
-    pub(super) fn to_keep(span: &Span, versions: &Versions) -> Needs {
+    pub(super) fn to_keep(span: &Span, earlier: &ReadEdges, versions: &Versions) -> Needs {
         let Some(view) = versions.map().load(span.blocks()) else { return Needs::Unloaded };
         let volume = versions.volume();
         if let Body::Zeros(_) | Body::Holes(_) = span.body {
@@ -45,9 +45,16 @@ impl Needs {
             let blocks = BTreeSet::from_iter(data.iter().map(|it| it.0).chain(span.edges()));
             return Needs::Kept(blocks.into_iter().collect());
         }
-        let is_unchanged = |block| match (view.place(volume, block), span.data_for(block)) {
-            (Place::Slot(entry), Some(data)) => entry.checksum == checksum(block, data),
-            _ => false,
+        let is_unchanged = |block| {
+            let (Place::Slot(entry), Some(own), Some(read)) =
+                (view.place(volume, block), span.data_for(block), earlier.get(block))
+            else {
+                return false;
+            };
+            // Other data may have the same checksum, so that counts only where nothing else is left.
+            read.data
+                .as_ref()
+                .map_or_else(|| entry.checksum == checksum(block, own), |it| it == own)
         };
         Needs::Kept(span.blocks().filter(|&block| !is_unchanged(block)).collect())
     }

@@ -100,7 +100,7 @@ impl Writes {
             let forwards = matches!(route, Route::Forward { .. });
             let has_taken_effect = next.tries.has_taken_effect(versions);
             let needs = match has_taken_effect && !forwards {
-                true => Needs::to_keep(&next.span, versions),
+                true => Needs::to_keep(&next.span, &next.edges, versions),
                 false => Needs::Edges,
             };
             let slots = needs.slots(next.first_allocated_piece().as_ref().unwrap_or(&next.span));
@@ -235,7 +235,10 @@ impl Writes {
             Needs::Unloaded => Edges::Unloaded,
         };
         match edges {
-            Edges::Known(edges) => {
+            Edges::Known(mut edges) => {
+                edges.retain(|(block, it)| {
+                    it.is_none() || it.as_deref() != write.span.data_for(*block)
+                });
                 let (change, data) = match needs {
                     _ if edges.is_empty() => (write.span.expand(&[]), Data::Own),
                     Needs::Edges => (write.span.expand(&edges), Data::Edges),

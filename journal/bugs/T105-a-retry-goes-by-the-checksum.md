@@ -1,0 +1,28 @@
+# T105: A write that is made again undoes a newer one with the same checksum
+
+Status: fixed
+Found by: an independent test of the core.
+
+## How it showed
+
+A block of a long write was overwritten by data that had been searched for, and the link was reset. The block went back.
+
+## Cause
+
+An equal 32-bit checksum was taken to show that nobody had written there since.
+
+## Why the checks missed it
+
+By chance it is one such block in four billion.
+
+## Fix
+
+The blocks are read and compared. The checksum decides only for a block that neither disk can read.
+
+## Test
+
+`core/a-repeated-piece-undoes-a-write-with-its-checksum.py` in `testing/open-bugs`: 3 of 3 before, 0 of 3 after.
+
+## Cost
+
+A write that has taken effect and is made again waits for one read of its blocks.
