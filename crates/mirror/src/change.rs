@@ -136,6 +136,27 @@ impl Span {
         Some(Span { offset, body: Body::Data(data.split_off(kept)) })
     }
 
+    /// Keeps the whole blocks of a trim, if it has any, and returns its edges.
+    pub(crate) fn split_edges(&mut self) -> Vec<Span> {
+        let (kind, length): (fn(u32) -> Body, _) = match self.body {
+            Body::Zeros(length) => (Body::Zeros, length),
+            Body::Holes(length) => (Body::Holes, length),
+            Body::Data(_) | Body::Allocated(_) => return Vec::new(),
+        };
+        let part = |offset, end| {
+            let length = u32::try_from(end - offset).expect("a part of a u32");
+            Span { offset, body: kind(length) }
+        };
+        let (start, end, block) = (self.offset, self.offset + u64::from(length), offset_of(1));
+        let whole = start.next_multiple_of(block)..end - end % block;
+        if whole.is_empty() {
+            return Vec::new();
+        }
+        *self = part(whole.start, whole.end);
+        let edges = [part(start, whole.start), part(whole.end, end)];
+        edges.into_iter().filter(|it| !it.is_empty()).collect()
+    }
+
     /// The part of the body that falls into `block`, and where in the block it starts.
     fn part_in(&self, block: u32) -> (Range<usize>, usize) {
         let distance =

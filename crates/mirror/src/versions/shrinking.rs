@@ -1,8 +1,9 @@
 //! A copy that gives up its surroundings for room, and gets them back.
 
-use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
+use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Room, Set, SetOp, VersionId};
 
 use super::catalogue::Copy;
+use super::fetching::Scratch;
 use super::space::{Remedy, Shrinking};
 use super::state::{BRIEFLY, Versions};
 use crate::api::{Act, CopyId, Notice};
@@ -14,7 +15,7 @@ impl Versions {
     ///
     /// No file system or database can be read without its surroundings, and two equal disks fill up
     /// together, perhaps in a cut. So the first node always keeps them, and the second gives them up
-    /// only if the first is known to have the copy.
+    /// only if the first is known to have the copy, and has told of no damaged block.
     pub(super) fn shrinkable_copy(&self) -> Option<(CopyId, VersionId)> {
         let is_second =
             self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
@@ -29,7 +30,8 @@ impl Versions {
     }
 
     fn copies_kept_by_peer(&self) -> impl Iterator<Item = &Copy> {
-        let copies = self.catalogue.ordinary().filter(|_| !self.ledger.peers_disk_is_out);
+        let is_sound = !self.ledger.peers_disk_is_out && self.memo().peers_holes() == 0;
+        let copies = self.catalogue.ordinary().filter(move |_| is_sound);
         copies.filter(|it| self.memo().is_on_peer(it.listing.id))
     }
 
@@ -84,15 +86,17 @@ impl Versions {
     }
 
     /// A shrunk copy keeps nothing that the volume overwrites, or each write would take more room.
-    /// But it does while the peer is known to lack the copy.
+    /// But it does while there is room, or a snapshot to drop first, or the peer may lack some of the copy.
     pub(super) fn give_up_overwritten(&mut self) {
         if self.space.shrinking.is_empty() {
             return;
         }
         self.space.shrinking.retain(|&it, _| self.store.contents().has(it));
         let due = self.space.shrinking.iter().filter(|(_, it)| !it.overwritten.is_empty());
+        let has_frozen = self.space.frozen.keys().any(|&it| self.contents().has(it));
+        let is_needed = self.is_nearly_full() && !has_frozen;
         for version in Vec::from_iter(due.map(|(&version, _)| version)) {
-            if self.copies_kept_by_peer().any(|it| it.version == Some(version)) {
+            if is_needed && self.copies_kept_by_peer().any(|it| it.version == Some(version)) {
                 self.give_up_slice(version, |it| &mut it.overwritten);
             } else if let Some(it) = self.space.shrinking.get_mut(&version) {
                 it.unvisited.union_with(&std::mem::take(&mut it.overwritten));
@@ -139,19 +143,52 @@ impl Versions {
         counts
     }
 
+    /// Newest first, since each is built on the next newer one.
+    pub(crate) fn shrunk_copies(&self) -> Vec<CopyId> {
+        let is_shrunk = |copy: &&Copy| copy.version.is_some_and(|it| self.is_shrunk(it));
+        let mut ids =
+            Vec::from_iter(self.catalogue.ordinary().filter(is_shrunk).map(|it| it.listing.id));
+        ids.reverse();
+        ids
+    }
+
+    /// `branch` is the whole copy, but for its missing blocks. The copy shares with it a slice of what it
+    /// has given up, from the block `from` on, which takes no room. Returns where to go on.
+    pub(crate) fn share_given_up(
+        &mut self,
+        id: CopyId,
+        branch: &Scratch,
+        from: u32,
+    ) -> Option<u32> {
+        let version =
+            self.catalogue.version_of(id).filter(|&it| self.is_shrunk(it) && self.may_regrow())?;
+        if self.store.room(0) != Room::Yes || self.awaits_sweep() {
+            return Some(from);
+        }
+        let mut left = self.set(Set::Unknown(version)).within(from..self.volume_blocks);
+        let slice = left.take_front(self.config.slice_blocks.div_ceil(8));
+        let next = slice.last()? + 1;
+        let absent = [Set::Missing, Set::Unknown].map(|set| self.set(set(branch.version())));
+        let blocks = slice.without(absent[0]).without(absent[1]);
+        if !blocks.is_empty() {
+            self.space.shrinking.entry(version).and_modify(|it| it.unvisited.union_with(&blocks));
+            self.share(branch.version(), version, blocks);
+        }
+        self.goes_on.set(true);
+        Some(next)
+    }
+
+    pub(crate) fn may_regrow(&self) -> bool {
+        self.space.capacity_bytes.is_some() && !self.is_nearly_full()
+    }
+
     /// A copy that gave up its surroundings is to be fetched again, if they fit with so much to spare
     /// that it need not give them up again at once.
-    pub(crate) fn regrow_a_copy(&mut self) -> Option<CopyId> {
-        let fits = |version| {
-            let bytes = self.set(Set::Unknown(version)).len().saturating_mul(BLOCK_BYTES as u64);
-            bytes.saturating_add(self.space.reserve_bytes).saturating_mul(2) < self.free_bytes()
-        };
-        let (id, shrunk) = self.catalogue.ordinary().find_map(|copy| {
-            let version = copy.version.filter(|&it| self.is_shrunk(it) && fits(it))?;
-            Some((copy.listing.id, version))
-        })?;
-        if self.space.capacity_bytes.is_none() || self.is_full() || self.is_short_of_space() {
-            return None;
+    pub(crate) fn regrow(&mut self, id: CopyId) -> bool {
+        let shrunk = self.catalogue.version_of(id).expect("it is shrunk");
+        let bytes = self.set(Set::Unknown(shrunk)).len().saturating_mul(BLOCK_BYTES as u64);
+        if bytes.saturating_add(self.space.reserve_bytes).saturating_mul(2) >= self.free_bytes() {
+            return false;
         }
         // An older release has left it to the store to shrink this version. A branch is free of that.
         let mut version = shrunk;
@@ -166,6 +203,6 @@ impl Versions {
             (copy.version, copy.data_to_fetch, copy.is_shrunk) = (Some(version), None, false);
         });
         self.space.shrinking.remove(&shrunk);
-        Some(id)
+        true
     }
 }

@@ -74,6 +74,7 @@ impl Versions {
         let id = listing.id;
         if self.list_snapshot(listing) {
             let branch = self.branch();
+            self.space.unknown_to_peer.insert(branch.0);
             self.give_snapshot_version(id, branch);
             self.tell_names_apart();
         }
@@ -171,7 +172,7 @@ impl Versions {
         for id in self.snapshots_where(is_nowhere) {
             lost.contains(&id).then(|| self.record_snapshot(id, SnapshotStep::Lose, None));
             if let Some(version) = self.catalogue.snapshots.remove(&mut self.store, id) {
-                self.store.log(Record::Drop(version));
+                self.drop_after_fetching(version);
             }
         }
         for listing in theirs.iter().filter(|it| !will_follow.contains(&it.id)) {

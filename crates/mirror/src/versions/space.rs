@@ -1,6 +1,6 @@
 //! What a node knows of the room on its disk. `room` decides who gets it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +15,9 @@ pub(super) struct Space {
     pub(super) frozen: BTreeMap<VersionId, Option<BlockSet>>,
     /// See [`spares`](super::spares). They are among those.
     pub(super) spares: Vec<VersionId>,
-    /// Whether dropping one of those would help a fetch that waits, and until when that holds.
+    /// The snapshots that this process has taken since it last had a link.
+    pub(super) unknown_to_peer: BTreeSet<VersionId>,
+    /// Whether dropping a frozen version would help a fetch that waits, and until when that holds.
     pub(super) dropping_helps: (bool, Duration),
     /// A fetch waits until so much is free.
     pub(super) wanted_bytes: u64,

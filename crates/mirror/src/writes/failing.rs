@@ -1,4 +1,4 @@
-//! Writes that end in an error, because their client or their disk has gone.
+//! Writes that end in an error, because their client or their disk has gone, or the disk is full.
 
 use std::collections::VecDeque;
 
@@ -20,6 +20,17 @@ impl Writes {
             write.is_abandoned |= is_theirs(write);
         }
         self.fail_queued_if(out, error, is_theirs);
+    }
+
+    /// It fails, unless it is a trim that can make its own room. What may have been applied is not cut up.
+    pub(super) fn found_no_room(&mut self, out: &mut Out, mut write: Write) {
+        let is_untried = write.tries.id().is_none() && write.tries.write_numbers().is_empty();
+        if write.caller().is_some() && is_untried && write.pieces.put_off_edges(&mut write.span) {
+            self.requeue(write);
+            out.goes_on = true;
+        } else {
+            self.finish(out, write, Err(RequestError::NoSpace));
+        }
     }
 
     fn fail_queued_if(

@@ -34,6 +34,10 @@ impl Writes {
             }
             Err(_) if write.is_abandoned => self.finish(out, write, Err(RequestError::Abandoned)),
             Err(_) if write.is_overtaken => self.finish(out, write, Err(RequestError::Overtaken)),
+            Err(RequestError::NoSpace) => {
+                write.tries = Tries::of(write.tries.write_numbers().clone());
+                self.found_no_room(out, Write { label: None, is_trial: false, ..write })
+            }
             Err(error) => self.finish(out, write, Err(error)),
         }
         Ok(())

@@ -138,7 +138,7 @@ impl Writes {
                 write.pieces.split(&mut write.span, longest_trim(versions));
             }
             match judgement {
-                _ if room == Room::No => self.finish(out, write, Err(RequestError::NoSpace)),
+                _ if room == Room::No => self.found_no_room(out, write),
                 Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
                 Judgement::Ask => {
                     let token = write.origin.token().expect("it was forwarded");

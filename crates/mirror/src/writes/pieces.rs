@@ -52,6 +52,8 @@ pub(super) struct Pieces {
     pub(super) cuts_data: bool,
     /// What comes after the piece that is under way.
     rest: Option<Span>,
+    /// A trim's edges that found no room. They come last, once the rest has freed some.
+    edges: Vec<Span>,
     done: Vec<Done>,
     /// Of allocated zeros: the most room that all of them take.
     promised_bytes: u64,
@@ -74,13 +76,21 @@ impl Pieces {
         }
     }
 
-    /// Those of `span`, and of the pieces after it.
+    /// False if `span` has nothing that needs no room.
+    pub(super) fn put_off_edges(&mut self, span: &mut Span) -> bool {
+        let before = self.edges.len();
+        self.edges.extend(span.split_edges());
+        self.edges.len() > before
+    }
+
+    /// Those of `span`, of the pieces after it, and any between them.
     pub(super) fn blocks_left(&self, span: &Span) -> Range<u32> {
-        span.blocks().start..self.rest.as_ref().unwrap_or(span).blocks().end
+        let others = self.rest.iter().chain(&self.edges).map(Span::blocks);
+        others.fold(span.blocks(), |all, it| all.start.min(it.start)..all.end.max(it.end))
     }
 
     pub(super) fn has_begun(&self) -> bool {
-        self.rest.is_some() || !self.done.is_empty()
+        self.rest.is_some() || !self.edges.is_empty() || !self.done.is_empty()
     }
 
     /// `span` is done. Returns the next piece, unless it is time for the reply.
@@ -98,7 +108,7 @@ impl Pieces {
             write_number: write_number.clone(),
             mirrored_in,
         });
-        if let Some(rest) = self.rest.take() {
+        if let Some(rest) = self.rest.take().or_else(|| self.edges.pop()) {
             return Some((rest, Tries::default()));
         }
         let session = mirrored_in?;

@@ -317,10 +317,7 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
     pair.write(B, block);
 }
 
-/// The link is cut, B's disk is full, and A needs several flaps to read what B's replica has.
-fn beside_a_replica_that_is_slow_to_read() -> Pair {
-    let mut setup = Setup::new(1, Layout::dense(5000));
-    setup.config.store.paging.cached_pages = 1024;
+fn beside_a_large_replica(setup: Setup) -> Pair {
     let mut pair = Pair::level_with(setup);
     pair.separate();
     for first in (0..3000).step_by(100) {
@@ -330,6 +327,14 @@ fn beside_a_replica_that_is_slow_to_read() -> Pair {
     }
     pair.write(B, 3000);
     heal_until_both_versions_are_whole(&mut pair);
+    pair
+}
+
+/// The link is cut, B's disk is full, and A needs several flaps to read what B's replica has.
+fn beside_a_replica_that_is_slow_to_read() -> Pair {
+    let mut setup = Setup::new(1, Layout::dense(5000));
+    setup.config.store.paging.cached_pages = 1024;
+    let mut pair = beside_a_large_replica(setup);
     pair.separate();
     pair.limit_disk(B, Some(0));
     assert!((3001..5000).any(|block| pair.try_write(B, block).is_err()));
@@ -387,6 +392,50 @@ fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
 #[test]
 fn the_reading_starts_afresh_after_a_long_break() {
     is_read_again_after(|pair| pair.run_for(millis(601_000)));
+}
+
+/// K18.
+#[test]
+fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
+    is_read_again_after(|pair| {
+        pair.run_for(millis(310_000));
+        assert!(!gives_up_replica_within(pair, 4));
+        pair.run_for(millis(310_000));
+    });
+}
+
+/// K37.
+#[test]
+fn a_disk_that_fills_by_degrees_has_its_replica_read_before_a_sale_needs_the_room() {
+    let mut setup = Setup { reserve_blocks: Some(400), ..Setup::new(1, Layout::dense(5000)) };
+    setup.config.store.paging.cached_pages = 1024;
+    let mut pair = beside_a_large_replica(setup);
+    pair.limit_disk(B, Some(400));
+    pair.set_disk_latency(A, millis(110));
+    assert!((3001..5000).any(|block| {
+        pair.write(B, block);
+        pair.run_for(millis(100));
+        noticed(&mut pair, |it| matches!(it, Notice::ReplicaGivenUp { .. }))
+    }));
+}
+
+/// K17.
+#[test]
+fn a_block_that_a_resync_went_on_without_arrives_whenever_it_can_be_read() {
+    let mut pair = filled_pair(1);
+    pair.separate();
+    let sale = pair.write(B, 5);
+    pair.run_for(millis(1500));
+    pair.fail_reads_of_data(B, true);
+    pair.heal_until(State::Connected);
+    pair.split_writing(A, &[4, 6], &[]);
+    pair.power_cycle(A);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(600_000));
+    pair.fail_reads_of_data(B, false);
+    pair.run_for(millis(601_000));
+    pair.empty_disk(B);
+    assert_eq!(pair.read(A, 5), sale);
 }
 
 #[test]

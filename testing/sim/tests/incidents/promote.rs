@@ -270,3 +270,62 @@ fn a_machine_that_goes_back_to_just_after_the_promote_is_a_loss() {
     pair.empty_disk(B);
     assert_eq!(losses_after_a_start(&mut pair), [1, 1]);
 }
+
+/// B had fetched a part of A's hundred sales when A promoted a snapshot.
+fn promoted_in_a_resync(seed: u64) -> (Pair, Vec<twinvol_sim::WriteId>) {
+    let mut pair = Pair::level_with(twinvol_sim::Setup::new(seed, twinvol_sim::Layout::dense(100)));
+    let night = crate::snapshots::take(&mut pair, A, "night");
+    pair.separate();
+    let sales = Vec::from_iter((0..100).map(|block| pair.write(A, block)));
+    pair.limit_resync(Some(64 << 10));
+    pair.heal_link();
+    pair.until(|world| (1..80).contains(&crate::missing_blocks(world, B)));
+    pair.limit_resync(Some(0));
+    pair.command(A, Command::Promote { copy: night, force: false }).unwrap();
+    pair.run_for(millis(3000));
+    (pair, sales)
+}
+
+/// Open: T69.
+#[test]
+#[should_panic = "a partial copy stays"]
+fn a_half_fetched_replica_goes_on_as_the_copy_that_a_promotion_has_made() {
+    for seed in 0..6 {
+        let (mut pair, sales) = promoted_in_a_resync(seed);
+        if seed % 2 == 1 {
+            pair.power_cycle(B);
+        }
+        pair.limit_resync(None);
+        crate::heal_until_both_versions_are_whole(&mut pair);
+        pair.resolve(A, false).unwrap();
+        pair.heal_until(State::Connected);
+        pair.separate();
+        let copies = crate::copies(&pair, B);
+        assert!(
+            copies.iter().all(|it| it.unreadable_blocks == 0 && !it.partial),
+            "a partial copy stays"
+        );
+        let copy = copies.iter().find(|it| it.changed_blocks == 100).unwrap().id;
+        assert_eq!(crate::image(&mut pair, B, twinvol_mirror::Export::Copy(copy)), sales);
+    }
+}
+
+#[test]
+fn what_had_arrived_of_that_copy_outlasts_the_other_disk_and_the_rest_is_a_loss() {
+    let (mut pair, sales) = promoted_in_a_resync(0);
+    let copy = crate::copies(&pair, B)[0].id;
+    pair.empty_disk(A);
+    pair.run_for(millis(3000));
+    let kept = |pair: &mut Pair| {
+        (0..100).zip(&sales).filter(|&(block, &sale)| crate::is_kept(pair, B, block, sale)).count()
+    };
+    let before = kept(&mut pair);
+    assert!((20..100).contains(&before), "{before}");
+    pair.start(A);
+    pair.limit_resync(None);
+    pair.run_for(millis(10_000));
+    assert!(!pair.status(B).losses.is_empty());
+    pair.command(B, Command::Promote { copy, force: true }).unwrap();
+    pair.run_for(millis(3000));
+    assert_eq!(kept(&mut pair), before);
+}

@@ -374,6 +374,71 @@ fn a_shrunk_copy_gives_up_no_more_once_its_keepers_disk_is_known_to_be_out() {
     assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
 }
 
+/// K10.
+#[test]
+fn a_copy_gives_up_nothing_while_its_keeper_is_known_to_have_a_damaged_block() {
+    let (mut pair, copy, losers) = with_a_copy(16);
+    crate::trim(&mut pair, A, 31);
+    pair.run_for(millis(3000));
+    assert!(pair.damage_block(A, 31, true));
+    pair.fail_reads_of_data(B, true);
+    pair.try_read(A, Export::Copy(copy), 31).unwrap_err();
+    pair.run_for(millis(1000));
+    pair.separate();
+    pair.fail_reads_of_data(B, false);
+    pair.power_cycle(B);
+    overwrite_on_a_full_disk(&mut pair, B);
+    assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
+}
+
+#[test]
+fn a_shrunk_copy_gives_up_no_more_once_there_is_room() {
+    let (mut pair, copy, losers) = with_a_copy(18);
+    pair.separate();
+    pair.limit_disk(B, Some(0));
+    (0..31).for_each(|block| _ = pair.write(B, block));
+    assert!(only_copy(&pair, B).unreadable_blocks > 0);
+    pair.limit_disk(B, None);
+    pair.run_for(millis(3000));
+    pair.write(B, 31);
+    pair.run_for(millis(100));
+    assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
+}
+
+/// T84.
+#[test]
+fn copies_share_their_blocks_again_when_they_grow_back() {
+    for is_interrupted in [false, true] {
+        let setup = Setup { reserve_blocks: Some(4), ..Setup::new(1, Layout::dense(200)) };
+        let mut pair = crate::filled_with(setup);
+        for round in 0..5 {
+            pair.split_writing(A, &[round], &[round + 10]);
+            heal_until_both_versions_are_whole(&mut pair);
+            pair.resolve(A, false).unwrap();
+            pair.heal_until(State::Connected);
+        }
+        pair.run_for(millis(100));
+        pair.separate();
+        pair.limit_disk(B, Some(0));
+        (0..200).for_each(|block| _ = pair.write(B, block));
+        assert!(copies(&pair, B).iter().all(|it| it.unreadable_blocks > 100));
+        pair.limit_disk(B, Some(700));
+        pair.limit_resync(Some(1 << 20));
+        pair.heal_link();
+        for _ in (0..10).filter(|_| is_interrupted) {
+            pair.run_for(millis(400));
+            pair.power_cycle(B);
+        }
+        pair.run_for(millis(10_000));
+        let used = Side::BOTH.map(|side| pair.status(side).used_bytes);
+        assert!(pair.both_are(State::Connected) && used[1] < used[0] * 11 / 10, "{used:?}");
+        pair.separate();
+        for export in copies(&pair, A).into_iter().map(|it| Export::Copy(it.id)) {
+            assert_eq!(image(&mut pair, B, export), image(&mut pair, A, export));
+        }
+    }
+}
+
 fn advice_on_the_copy(pair: &Pair, side: Side) -> String {
     let mut problems = pair.status(side).problems.into_iter();
     problems.find(|it| it.contains("cannot be read here")).expect("the copy has no holes")
@@ -556,6 +621,26 @@ fn a_trim_on_the_peer_makes_room_on_a_disk_that_is_too_full_to_mirror() {
     (0..10).for_each(|block| _ = pair.write(A, block));
     pair.run_for(millis(90_000));
     assert_eq!(pair.status(A).state, State::Connected, "it stays full");
+}
+
+/// T65.
+#[test]
+fn a_full_disk_takes_a_trim_that_covers_two_blocks_in_part() {
+    for (seed, side) in (0..4).flat_map(|seed| [(seed, A), (seed, B)]) {
+        let mut pair = Pair::level_with(Setup::new(seed, Layout::dense(400)));
+        match side {
+            A => pair.separate(),
+            B => pair.break_disk(B),
+        }
+        pair.limit_disk(A, Some(200));
+        let sales = sell_out(&mut pair, A);
+        let cells = pair.layout().cells() / 400;
+        let trim = pair.start_zero(side, 102 * cells + 1..160 * cells + 1);
+        pair.wait_for(trim).unwrap();
+        (101..162).for_each(|block| _ = pair.try_read(side, Export::Volume, block).unwrap());
+        assert_eq!(pair.read(side, 101), sales[0].1);
+        pair.write(side, 399);
+    }
 }
 
 /// Open: K36.
