@@ -1,24 +1,19 @@
-# K28: Needless divergences and losses (K28 to K30), and an unchecked memo (K31)
+# K28: False divergences after an `accept` or a restore, and an unchecked memo (K31)
 
 Status: open in part
-Found by: a review of 0.2.0's own records.
+Found by: a review of 0.2.0's own records. [N74](N74-needless-refusals.md) has both stories.
 
-## K28: open
+## After an `accept`: fixed
 
-[N74](N74-needless-refusals.md) has both false divergences, with stories that are expected to fail. Each needs a write in doubt to be dropped, which on a backup may be a sale. No fix was built.
+A follower whose watermark had been given up watched all of the leader's volume. That included the leader's form of a write which the follower had made again alone, so the leader counted it as written.
+The follower knows which generation it has made again, and now leaves those writes out of the watch.
 
-## K29: open
+`a-false-divergence-after-an-accept` failed with 54 of its 64 seeds, and now fails with none. It costs nothing.
 
-A node restarts beside a memo that failed long ago, or two stalls and a kill leave memo and stamp with late times. [R9](R09-reused-write-numbers.md) and [N179](N179-a-stall-within-the-stamp.md) have these. For the stalls, a restore of both files without their times leaves the same memo and stamp. No fix was built for the rest.
+## After two restores: open
 
-## K30: a limit
-
-A node is backed up, and its peer is out of reach.
-
-1. It crashes, and somebody runs `chown -R` on its files.
-2. It sells and crashes, and the backup is written over its files in place, with their times.
-
-Both leave the same bytes, inodes, birth times and times of writing, and a new time of change on each file. Nothing else has heard of the sale. So a node that serves in the first serves old data in the second. It refuses in both, until it meets its peer or an operator runs `accept`.
+The pair has become level with the leader's form of a write, and then a backup with the lone form is put back. The rule above does not help: 21 of the 64 seeds of `a-false-divergence-after-two-restores` fail with or without it.
+Each form is now in a watermark, so whichever node gave way would report a loss. The history would have to say that two numbers are one write. That was not built. Both versions are kept.
 
 ## K31: no bug
 

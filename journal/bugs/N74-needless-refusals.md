@@ -53,7 +53,7 @@ The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-n
 
 ## What is left
 
-All seven. Each errs on the safe side, and each rule that would end one of the first six gives up a protection.
+[K28](K28-needless-alarms-after-restores.md) and [K48](K48-accept-closes-clients-twice.md) have since ended most of what follows an `accept`. Each of the others errs on the safe side.
 
 ## Not traced
 

@@ -1,6 +1,6 @@
 # T5: A sector that a power loss tears costs the older block under it
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the store.
 
 ## How it showed
@@ -13,7 +13,7 @@ A start took wrong bytes for a torn write, and an unreadable sector for damage t
 
 ## Fix
 
-The data disk cannot tell the two apart, so the memo decides (`versions/last_commits.rs`). A commit that the memo carries is written again. Any other is dropped if a current memo proves that the store has every answered write without it. A memo is not current if it is older than the store, or if the store has noted that it was about to be late. Then the commit is kept, and its block is now reported.
+The data disk cannot tell the two apart, so the memo decides (`versions/last_commits.rs`). A commit that the memo carries is written again. Any other is dropped if a current memo proves that the store has every answered write without it. A memo is not current if it is older than the store, or if the store has noted that it was about to be late. Then the commit is kept, and its block is now reported. [T106](T106-a-flipped-bit-beside-a-late-memo.md) has since ended that for a late memo.
 
 ## What else was tried
 
@@ -25,4 +25,6 @@ In the simulator's `bad_sectors.rs`: `a_torn_sector_under_an_unanswered_write_co
 
 ## Cost
 
-One more commit when a save of the memo takes over 250 ms, with a note that 0.2.0 ignores. If the memo was also late or lost, the torn sector still costs its block.
+One more commit when a save of the memo takes over 250 ms, with a note that 0.2.0 ignores.
+If the memo is lost as well, the torn sector still costs its block, which is reported. In one run the power fails within a write. In the other that write is answered, the power fails, and its sector goes bad. Only the memo differed, short of a third sync for every write.
+`a_torn_sector_costs_no_older_sale_if_the_memo_is_lost` is expected to fail.

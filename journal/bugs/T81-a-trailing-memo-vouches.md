@@ -1,6 +1,6 @@
 # T81: A trailing memo vouches for a start that drops a sale
 
-Status: open in part
+Status: fixed
 Found by: an independent test of T5's fix.
 
 ## How it showed
@@ -13,13 +13,13 @@ A start drops an unreadable last commit that the memo does not name, unless the 
 
 ## Fix
 
-It now is. A store that 0.2.0 has left has no such note either, and that is open: the note would have to say that the memo is on time.
+The note now says that the memo is on time, and in which run. So no memo vouches for a store that 0.2.0 has left, even after a downgrade.
 
 ## Test
 
-`a_sale_that_a_trailing_memo_does_not_name`. The open part has none.
+`a_sale_that_a_trailing_memo_does_not_name` and `no_memo_vouches_for_a_store_that_says_nothing_of_it`.
 
 ## Cost
 
 With `trailing_memo`, a torn sector costs the block under it, as a reported loss.
-A start with that setting also refuses a log whose end it cannot read.
+A start with that setting also refuses a log whose end it cannot read. Both also hold for the first start after 0.2.0.

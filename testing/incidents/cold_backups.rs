@@ -107,3 +107,17 @@ fn a_cold_backup_that_is_of_files_without_birth_times_costs_nothing_either() {
     pair.assert_level(&record);
     assert_healthy(&pair);
 }
+
+/// K30.
+#[test]
+#[should_panic(expected = "it passes for a backup")]
+fn a_chmod_after_a_crash_is_no_restore() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    Record::written(&pair.b, 0..10);
+    pair.nodes().iter().for_each(|node| node.kill());
+    std::thread::sleep(Duration::from_millis(1200));
+    tool("chmod", &["-R", "go-rwx", text(&pair.b.settings.dir)]);
+    pair.b.start();
+    pair.b.wait_for("separated");
+    assert!(!pair.b.run("health", &[]).stdout.contains("OLD_DISK"), "it passes for a backup");
+}

@@ -294,6 +294,16 @@ impl History {
         self.walk(tip, &Tip::default()).map(|(last, _)| last).collect()
     }
 
+    /// The same without the `dropped` writes. One stays if a write of a later generation does.
+    pub fn without(&self, tip: &Tip, dropped: impl IntoIterator<Item = WriteNumber>) -> Tip {
+        let mut left = self.unfolded(tip);
+        for write in dropped.into_iter().filter(|it| self.get(it.generation).is_some()) {
+            left.0.entry(write.generation).and_modify(|it| *it = (*it).min(write.count - 1));
+        }
+        left.0.retain(|_, count| *count > 0);
+        self.shortened(&left)
+    }
+
     /// The writes that both have.
     pub fn common(&self, a: &Tip, b: &Tip) -> Tip {
         let shared = self.walk(a, b).filter(|(_, shared)| *shared > 0);

@@ -50,9 +50,7 @@ impl Memo {
                 let watched =
                     self.peers_watermark.union(&older.filter(|it| !is_given_up(it)).collect());
                 // In another run it may have been on another machine, and never heard of those writes.
-                let first_of_run = |it: &Memo| it.runs.last().map(|run| run.0);
-                let is_elsewhere =
-                    copy.home != self.home || first_of_run(&copy) != first_of_run(&self);
+                let is_elsewhere = copy.home != self.home || copy.run() != self.run();
                 let set_aside = self
                     .copies
                     .iter()
@@ -211,6 +209,11 @@ impl Memo {
             note.runs.iter().any(|run| run.0 == first && run.1 >= last)
         };
         self.runs.last().map_or(!note.runs.is_empty(), |run| !is_in_note(run))
+    }
+
+    /// That note is a later form of this memo.
+    pub fn has_led_to(&self, note: &Memo) -> bool {
+        self.is_older_than(note) && !self.has_parted_from(note)
     }
 
     /// Nothing shows which of the two is this node's own past, so neither may end an alarm or a fence.

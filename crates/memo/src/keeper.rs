@@ -79,6 +79,8 @@ pub struct Disk<'a> {
     pub seen_on_peer: &'a Tip,
     /// The volume comes from a promotion, and the pair has not been level since.
     pub is_promoted: bool,
+    /// No write of this generation that the volume lacks was acknowledged, unless it has been made again.
+    pub made_again: Option<twinvol_history::GenerationId>,
 }
 
 /// What operators must hear of.

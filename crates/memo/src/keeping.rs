@@ -110,7 +110,7 @@ impl dyn Keeper {
 
     /// Names the latest run, by its first number.
     pub fn run(&self) -> Option<u64> {
-        self.memo().runs.last().map(|run| run.0)
+        self.memo().run()
     }
 
     /// Whether this memo can show that it once had that `number` in that `run`.

@@ -240,12 +240,19 @@ impl dyn Keeper {
         self.save_memo();
     }
 
-    /// An operator accepts the volume in place of one that had the watermark.
-    pub fn replace_watermark(&mut self) {
+    /// An operator accepts the volume in place of one that had the watermark. It has these writes `in_doubt`,
+    /// each with whether this process has seen it stay unanswered.
+    pub fn replace_watermark(&mut self, in_doubt: Vec<(WriteNumber, bool)>) {
         let sent = std::mem::take(&mut self.memo_mut().sent).union(self.unsure());
         self.memo_mut().replaced = (self.watermark().union(&sent), self.memo().peers_number);
         // What a backup shows as in flight may have been acknowledged, and only the old watermark knew.
-        self.set_watermark(self.tip().clone());
+        let known = &self.memo().replaced.0;
+        let is_unknown =
+            |write| self.history().surely_lacked(known, &Tip::from_iter([write])).is_some();
+        let in_flight = in_doubt.into_iter().filter(|&(write, is_seen)| {
+            is_unknown(write) || (is_seen && !self.history().has(known, write))
+        });
+        self.set_watermark(self.history().without(self.tip(), in_flight.map(|it| it.0)));
         assert!(!self.lacks_watermark(), "a volume that has been accepted is not outdated");
     }
 

@@ -206,6 +206,11 @@ impl Memo {
         !self.is_old
     }
 
+    /// Names the latest run, by its first number.
+    pub fn run(&self) -> Option<u64> {
+        self.runs.last().map(|run| run.0)
+    }
+
     pub fn is_older_than(&self, other: &Memo) -> bool {
         self.number < other.number
     }

@@ -114,7 +114,11 @@ impl dyn Keeper {
             [&self.memo().watermark, &self.watermark()].map(|it| self.history().lacking(&left, it));
         if lacked.iter().any(|it| self.still_owed(it) != *it) {
             self.memo_mut().peers_watermark = self.still_owed(&self.memo().peers_watermark);
-            let kept = self.history().lacking(&ours, peers_tip);
+            // To watch a write that was only in flight would make the peer count it as written.
+            let in_flight = (self.history().beyond(peers_tip, self.tip()))
+                .filter(|(id, _)| Some(*id) == self.disk().made_again)
+                .map(|(generation, counts)| WriteNumber { generation, count: *counts.start() });
+            let kept = self.history().lacking(&ours, &self.history().without(peers_tip, in_flight));
             self.hear_peers_watermark(&kept, self.disk().volume_blocks);
         }
     }

@@ -325,6 +325,10 @@ impl Reads {
         let read = self.forwarded.get(&token).ok_or(LinkLoss::BadMessage)?;
         require(result.as_ref().ok().is_none_or(|reply| read.fits(reply)))?;
         require(self.answers.iter().all(|it| it.token != token))?;
+        // The peer may have yet to hear of a copy that this node lists.
+        let result = result.map_err(|it| {
+            if it == RequestError::NoSuchExport { RequestError::Unavailable } else { it }
+        });
         self.answers.push(PeersAnswer { token, result, is_changed });
         Ok(())
     }

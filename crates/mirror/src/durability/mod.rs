@@ -18,17 +18,20 @@
 //! through the peer wait or fail, since nothing else would remember them.
 //!
 //! `saving` has the memo's way to both disks, and `saves` how far the driver has come. `covering` knows
-//! which save has which commit, and `thrift` when to stop carrying.
+//! which save has which commit, and `thrift` when to stop carrying. `vouching` and `own` make up for a late memo.
 
 mod covering;
+mod own;
 mod place;
 mod rules;
 mod saves;
 mod saving;
 mod thrift;
+mod vouching;
 mod wait;
 
 pub(crate) use self::covering::Logged;
+pub(crate) use self::own::OwnSaves;
 pub(crate) use self::place::{FeedPlace, OnPeer};
 pub(crate) use self::rules::Durability;
 pub(crate) use self::saving::{Save, Saving};

@@ -43,7 +43,13 @@ impl<'a> Durability<'a> {
     }
 
     pub(crate) fn may_answer(self, wait: &Wait) -> bool {
-        matches!(wait.stage, Stage::Confirmed(save) if self.memo.saves.need_not_wait_for(save))
+        matches!(wait.stage, Stage::Confirmed(save) if self.is_vouched_for(wait.commit, save))
+    }
+
+    /// The writes up to that commit are in that save, or need it no longer.
+    pub(crate) fn is_vouched_for(self, commit: Ticket, save: SaveId) -> bool {
+        self.memo.saves.is_durable(save)
+            || (self.may_confirm(save) && self.memo.vouching.covers(commit, self.commit))
     }
 
     /// The peer may be told that the writes which this save names are done here.

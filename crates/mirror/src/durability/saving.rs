@@ -24,6 +24,8 @@ const MOST_BYTES: usize = 56 << 10;
 
 #[derive(Default)]
 pub(crate) struct Saving {
+    pub(crate) vouching: super::vouching::Vouching,
+    pub(crate) own: super::OwnSaves,
     is_note_due: bool,
     /// It has changed in a way that can wait for the interval.
     is_stale: bool,
@@ -70,8 +72,9 @@ struct Note {
 impl Saving {
     /// The driver goes on counting, and the notes have gone with their store.
     pub(crate) fn for_next_disk(self) -> Saving {
-        let Saving { saves, awaited_save, stranded, thrift, .. } = self;
+        let Saving { own, saves, awaited_save, stranded, thrift, .. } = self;
         Saving {
+            own,
             saves,
             awaited_save,
             stranded,
@@ -146,12 +149,14 @@ impl Saving {
     }
 
     pub(crate) fn logged(&mut self, commit: Ticket, write: Logged) {
+        self.vouching.logged(commit);
         // One that needed no record has the ticket of a commit which lacks it.
         self.covering.logged(commit, if commit > self.closed { write } else { Logged::Fed });
     }
 
     /// No save covers the writes so far. It must not go on naming any that may now be dropped.
     pub(crate) fn uncover(&mut self, through: Ticket) {
+        self.vouching = Default::default();
         self.is_save_due |= self.covering.forget(through) || self.trails_until.is_some();
     }
 

@@ -17,7 +17,7 @@ pub(super) struct Syncing {
     commits: VecDeque<(Ticket, FeedPlace)>,
     durable: FeedPlace,
     /// The place as of each save of the memo that is under way, and the last of them.
-    saves: VecDeque<(SaveId, FeedPlace)>,
+    saves: VecDeque<((Ticket, SaveId), FeedPlace)>,
     noting: FeedPlace,
 }
 
@@ -45,10 +45,10 @@ impl Syncing {
         let on_both = self.durable.min(on_peer.durable);
         if on_both > self.noting {
             self.noting = on_both;
-            self.saves.push_back((versions.save_for(None), on_both));
+            self.saves.push_back(((versions.store().durable(), versions.save_for(None)), on_both));
         }
         let is_saved =
-            |(save, _): &mut (SaveId, FeedPlace)| versions.durability().may_confirm(*save);
+            |&mut ((commit, save), _): &mut _| versions.durability().is_vouched_for(commit, save);
         std::iter::from_fn(|| self.saves.pop_front_if(is_saved)).last().map(|(_, place)| place)
     }
 }

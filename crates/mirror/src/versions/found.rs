@@ -68,7 +68,9 @@ pub(super) fn recover_store(
         without.put_back(&carried)?;
         let is_all_back =
             without.commits + without.put_back >= recovered.commits + recovered.put_back;
-        if is_all_back || has_all_answered(copy, &without)? {
+        if is_all_back
+            || has_all_answered(copy, &without, recovered.doubts.unreadable_end.is_none())?
+        {
             return Ok(without);
         }
     }

@@ -46,6 +46,7 @@ impl Keeper for Versions {
             told: &self.progress.told,
             seen_on_peer: self.seen_on_peer(),
             is_promoted: self.is_promoted(),
+            made_again: ledger.made_again,
         }
     }
 

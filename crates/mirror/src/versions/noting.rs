@@ -11,7 +11,7 @@ use super::keeper::acceptance;
 use super::notes::{self, MEMO};
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Notice};
-use crate::durability::Save;
+use crate::durability::{OwnSaves, Save};
 
 impl Versions {
     pub(crate) fn memo(&self) -> &(dyn Keeper + 'static) {
@@ -45,13 +45,26 @@ impl Versions {
     }
 
     /// The store's note may be the newer, and yet be from before the last replies.
-    pub(super) fn recover_replies(&mut self, copy: &Memo) {
-        self.check_unsent_against_disk(copy.unsent());
-        self.check_heard_against_disk(copy.heard());
+    pub(super) fn recover_replies(&mut self, copy: &Memo, bytes: &[u8], note: &Memo) {
+        let is_own = OwnSaves::is_in_note(self.contents().note(notes::OWN_SAVES), bytes);
+        // The note of a later moment in that life has all that this copy could show.
+        let named = if is_own && copy.has_led_to(note) { note } else { copy };
+        self.check_unsent_against_disk(named.unsent());
+        self.check_heard_against_disk(named.heard());
+        self.saving.own.add(Default::default(), bytes);
         self.memo_mut().recover_replies(copy);
         let Cargo { carried, stranded, .. } = copy.cargo();
         let is_gone = self.memo().lacks_watermark() && !carried.is_empty();
         self.saving.stranded.clone_from(if is_gone { carried } else { stranded });
+    }
+
+    pub(super) fn note_own_saves(&mut self) {
+        if self.durability().memo_is_late() && !self.memo().disk_is_out() {
+            let (key, bytes) = (notes::OWN_SAVES, self.saving.own.to_note());
+            if self.store.ticket() > self.store.closed() && self.contents().note(key) != bytes {
+                self.store.log(Record::Note { key, bytes });
+            }
+        }
     }
 
     /// The volume has every write that either node has acknowledged so far.

@@ -79,6 +79,7 @@ impl Versions {
 
     pub(crate) fn memo_saved(&mut self, save: SaveId) {
         self.saving.saves.saved(save);
+        self.saving.own.saved(save);
         self.memo_mut().driver_has_copy();
     }
 
@@ -97,7 +98,9 @@ impl Versions {
             let (commit, bytes) = self.number_memo();
             self.saving.note_logged(commit, self.memo().memo_number(), bytes);
         }
+        self.vouch_for_late_memo();
         self.note_whether_memo_is_late();
+        self.note_own_saves();
         if self.saving.take_late() {
             self.notices.push(Notice::MemoLate);
         }
@@ -131,6 +134,8 @@ impl Versions {
             self.saving.stranded.clear();
         }
         let save = self.saving.hand_over(self.now, durable)?;
-        Some(Effect::SaveMemo { id: save.id, bytes: self.drivers_copy(save) })
+        let (id, bytes) = (save.id, self.drivers_copy(save));
+        self.saving.own.add(id, &bytes);
+        Some(Effect::SaveMemo { id, bytes })
     }
 }

@@ -97,6 +97,12 @@ impl World {
         pages.filter_map(with_write).max().map(|it| it.1)
     }
 
+    pub fn flip_bit_in_log(&mut self, side: Side, page: usize) {
+        let disk = &mut self.machines[side].disk;
+        self.oracle.page_damaged(side, disk.page(File::Log, page));
+        disk.flip_bit(File::Log, page, &mut self.rng);
+    }
+
     /// A power loss has left that page of the log unreadable. The oracle excuses nothing for it.
     pub fn tear_sector(&mut self, side: Side, page: usize) {
         self.machines[side].disk.make_unreadable(File::Log, page);

@@ -100,3 +100,48 @@ fn a_sale_that_a_trailing_memo_does_not_name_is_not_dropped_for_a_bad_sector() {
     pair.fail_reads(A, false);
     assert_eq!(pair.read(A, 0), sale);
 }
+
+/// T5.
+#[test]
+fn a_torn_sector_costs_no_older_sale_while_the_memo_is_late() {
+    tear_a_sector_beside_a_late_memo(|_| {});
+}
+
+/// T5.
+#[test]
+#[should_panic(expected = "leaves block 0 unreadable")]
+fn a_torn_sector_costs_no_older_sale_if_the_memo_is_lost() {
+    tear_a_sector_beside_a_late_memo(|pair| pair.lose_memo(A, true));
+}
+
+fn tear_a_sector_beside_a_late_memo(then: impl Fn(&mut Pair)) {
+    let (mut pair, older) = alone(0, false);
+    pair.hang_memo(A, true);
+    pair.write(A, 1);
+    pair.run_for(millis(3000));
+    let end = pair.last_logged_data(A);
+    pair.begin_write(A, 0);
+    pair.until(|world| world.last_logged_data(A) != end);
+    pair.lose_power(A);
+    pair.hang_memo(A, false);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.tear_sector(A, data);
+    then(&mut pair);
+    restart(&mut pair);
+    assert_eq!(pair.read(A, 0), older);
+}
+
+/// T106.
+#[test]
+fn a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_flipped_bit() {
+    let (mut pair, _) = alone(0, false);
+    pair.hang_memo(A, true);
+    pair.write(A, 1);
+    pair.write(A, 0);
+    pair.lose_power(A);
+    pair.hang_memo(A, false);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.flip_bit_in_log(A, data);
+    restart(&mut pair);
+    assert!(pair.try_read(A, Export::Volume, 0).is_err());
+}

@@ -48,6 +48,32 @@ fn a_hundred_flaps_in_one_resync_that_each_catch_a_write_of_the_follower_do_no_h
     pair.heal_and_settle();
 }
 
+/// K26.
+#[test]
+fn one_writer_does_not_diverge_however_many_flaps_of_one_resync_catch_its_writes() {
+    for flaps in [9, 12, 30] {
+        let mut pair = filled_pair(1);
+        pair.limit_resync(Some(0));
+        for flap in 0..flaps {
+            if flap > 0 {
+                pair.heal_until(State::Resyncing);
+                pair.run_for(millis(150));
+                pair.write(B, 31);
+            }
+            pair.block_towards(B, true);
+            pair.begin_write(B, flap);
+            pair.run_for(millis(20));
+            pair.kill(B);
+            pair.cut_link();
+            pair.start(B);
+        }
+        pair.write(B, 31);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        pair.heal_and_settle();
+    }
+}
+
 #[test]
 fn one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut() {
     let mut pair = Pair::level_with(roomy(2, 32));

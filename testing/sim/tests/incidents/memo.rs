@@ -284,6 +284,16 @@ fn while_the_memos_syncs_hang_a_rollback_is_still_found_if_the_machine_stays_up(
     }
 }
 
+/// K15.
+#[test]
+#[should_panic(expected = "A takes its disk for current")]
+fn a_rollback_is_found_although_the_memos_disk_was_out() {
+    let mut pair = filled_with(with_two_syncs(10));
+    pair.separate();
+    pair.hang_memo(A, true);
+    goes_back_by_one_sale(&mut pair, A, |pair| pair.lose_power(A));
+}
+
 #[test]
 fn a_power_loss_at_any_moment_of_a_sale_is_not_taken_for_a_rollback() {
     for (micros, is_alone) in (0..3000).step_by(50).flat_map(|it| [(it, false), (it, true)]) {

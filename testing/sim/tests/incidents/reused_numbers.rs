@@ -870,6 +870,49 @@ fn a_disk_that_is_replaced_long_after_it_died_raises_no_false_loss() {
     ends_level_without_a_loss(&mut pair);
 }
 
+/// K29.
+#[test]
+fn a_memo_that_failed_in_a_long_cut_is_no_loss_beside_a_new_disk() {
+    let mut pair = filled_pair(5);
+    pair.separate();
+    (1..4).for_each(|block| _ = pair.write(B, block));
+    pair.hang_memo(B, true);
+    sell_on(&mut pair, 4200);
+    ends_level_without_a_loss(&mut pair);
+    pair.set_memo_goes_too(false);
+    pair.break_disk(B);
+    pair.write(A, 1);
+    assert!(pair.attach(B, true));
+    for _ in 0..3 {
+        ends_level_without_a_loss(&mut pair);
+        restart_beside_hung_memo(&mut pair, B);
+    }
+}
+
+/// K29.
+#[test]
+fn a_memo_that_failed_beside_a_full_disk_is_no_loss_once_that_has_caught_up() {
+    let mut pair = filled_pair(5);
+    pair.refuse_on_disk(A, 100);
+    (1..4).for_each(|block| _ = pair.write(B, block));
+    pair.run_for(millis(3000));
+    pair.hang_memo(A, true);
+    sell_on(&mut pair, 4200);
+    pair.run_for(millis(3000));
+    pair.limit_disk(A, None);
+    for _ in 0..3 {
+        ends_level_without_a_loss(&mut pair);
+        restart_beside_hung_memo(&mut pair, A);
+    }
+}
+
+fn restart_beside_hung_memo(pair: &mut Pair, side: Side) {
+    pair.lose_power(side);
+    pair.start(side);
+    pair.hang_memo(side, true);
+    assert!(!pair.status(side).outdated, "{side} takes its disk for an old one");
+}
+
 /// `A` hears of three sales in a hello. Its memo still names those when it has fetched thousands more.
 #[test]
 fn a_crash_after_fetching_far_more_than_the_memo_has_heard_of_raises_no_false_loss() {

@@ -1,0 +1,29 @@
+# K29: A memo whose disk has long been out gives a false loss
+
+Status: open in part
+Found by: a review of 0.2.0's own records, in the cost of [R9](R09-reused-write-numbers.md).
+
+## How it showed
+
+A memo's disk hung. Over 4,096 sales followed in a cut, or beside a full data disk. The node was brought level, on a new disk in the first case, and restarted. It called itself outdated, or reported a loss.
+
+## Cause
+
+The memo still named an early write, of which that data disk had never had a digest. It might have been another life's. The tests let the memo's disk give errors, and such a disk keeps some later saves.
+
+## Fix
+
+While the memo is late, the store keeps the hashes of its last durable save and of the next seven (`durability/own.rs`). A start that finds one of those knows it for this life's, and goes by the store's later note.
+
+## Tests
+
+`a_memo_that_failed_in_a_long_cut_is_no_loss_beside_a_new_disk` and `a_memo_that_failed_beside_a_full_disk_is_no_loss` fail without the fix.
+
+## Cost
+
+Each save is hashed once more. The store has a note that 0.2.0 ignores.
+
+## What is left
+
+A failing disk may keep some save from the middle of its outage, which no bounded record can name. R9 has that argument, and the false reports that follow from a restored memo.
+Two stalls and a kill ([N179](N179-a-stall-within-the-stamp.md)), or a `chown` of the memo and its stamp after a crash, are forms of [K30](K30-a-chown-after-a-crash.md).
