@@ -438,3 +438,27 @@ fn a_write_into_an_import_that_is_being_fetched_overwrites_no_only_instance_of_a
         assert!(!was_level || pair.b.copies().len() == 1);
     }
 }
+
+#[test]
+fn after_a_second_promote_diff_shows_every_block_that_differs_on_both_nodes() {
+    let pair = depot().size_bytes(SMALL).start();
+    let file = image(&pair, "new", MIB);
+    import(&pair.a, &file).ok();
+    let copies = [0..1, 1024..1280].map(|blocks| {
+        Record::written(&pair.a, blocks);
+        wait_for_clients(&pair.a, &[]);
+        import(&pair.a, &file).json()["copy"].as_str().unwrap().to_owned()
+    });
+    for copy in copies {
+        twinvol_rig::wait_until("b has it", || {
+            pair.b.run("promote", &[&copy, "--yes"]).succeeded()
+        });
+        pair.wait_for("diverged");
+        pair.wait_for_replicas();
+    }
+    for node in pair.nodes() {
+        let diff = node.run("diff", &["--json"]).json();
+        let shown = [0, 1].map(|it| diff["sides"][it]["changed_blocks"].as_u64().unwrap());
+        assert!(shown[0] >= 256, "{shown:?}");
+    }
+}

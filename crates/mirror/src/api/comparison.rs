@@ -13,6 +13,8 @@ pub struct Comparison {
     pub rule: Rule,
     pub(crate) divergence: DivergenceId,
     pub(crate) sides: [Side; 2],
+    /// This node's side is the first of them.
+    pub(crate) is_first: bool,
     /// A side whose marks prove nothing names every block with data. Of those it is shown only with the
     /// ones that may differ, which are in one of these sets.
     pub(crate) marks_hold: [bool; 2],
@@ -71,6 +73,10 @@ impl Comparison {
                 self.may_differ.each_ref().map(|it| side.changed.intersection(it));
             side.changed = differing.union(&missing);
         }
+        // A replica that has outlasted a promotion has marks that count from the version before that.
+        let peers = usize::from(self.is_first);
+        let unmarked = self.may_differ[0].clone().without(&sides[1 - peers].changed);
+        sides[peers].changed.union_with(&unmarked);
         sides
     }
 

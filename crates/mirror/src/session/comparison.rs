@@ -112,6 +112,7 @@ impl Session {
             rule: verdict.rule(),
             divergence,
             sides,
+            is_first: *is_first,
             marks_hold,
             may_differ: [differing, versions.set(Set::Missing(replica))].map(BlockSet::clone),
             missing_blocks,
