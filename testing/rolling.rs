@@ -1,8 +1,9 @@
-//! Real daemons of different releases. `make test-rolling` builds the later ones, and runs this.
+//! Real daemons of different releases. `make test-rolling` builds the other ones, and runs this.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use twinvol_rig::{Node, PATIENCE, Pair, Settings, within};
+use twinvol_rig::{Node, PATIENCE, Pair, Settings, run, within};
 
 const THIS: &str = env!("CARGO_PKG_VERSION");
 
@@ -13,7 +14,10 @@ fn depot() -> Pair {
 /// See scripts/later-releases.
 fn upgraded(node: &Node, release: &str) -> Node {
     let folder = std::env::var("LATER_RELEASES").expect("`make test-rolling` says where they are");
-    let binary = Path::new(&folder).join(release);
+    restarted_as(node, Path::new(&folder).join(release))
+}
+
+fn restarted_as(node: &Node, binary: PathBuf) -> Node {
     node.stop();
     let node = Node::new(Settings { binary, ..node.settings.clone() });
     node.start();
@@ -115,4 +119,41 @@ fn a_new_format_waits_until_both_nodes_read_it_and_until_then_a_node_can_go_back
     b.start();
     assert_mirror(&a, &b, 6);
     a.run("verify", &[]).ok();
+}
+
+#[test]
+fn a_pair_that_is_half_upgraded_from_the_last_release_mirrors_backs_up_and_can_go_back() {
+    let earlier = std::env::var("EARLIER_RELEASE").expect("`make test-rolling` says where it is");
+    let pair =
+        Pair::builder(&earlier).size_bytes(16 << 20).config("machine_budget = 'off'").start();
+    let upgraded = |node| restarted_as(node, env!("CARGO_BIN_EXE_twinvol").into());
+    let file = |name: &str| pair.scratch().join(name).display().to_string();
+    let night = |node: &Node, day: &str, before: &str, sale: u8| {
+        let changes = file(&format!("{day}.qcow2"));
+        node.run("snapshot", &[day]).ok();
+        node.run("export", &["--snapshot", day, "--since", before, &changes]).ok();
+        run(node.command("qemu-img").args(["convert", &changes, &file("restored")])).ok();
+        let restored = fs::read(file("restored")).unwrap();
+        assert_eq!([restored[0], restored[4096], restored[8192]], [sale, sale, 9]);
+    };
+    pair.a.client().write(8192, &[9]).unwrap();
+    pair.a.run("snapshot", &["mon"]).ok();
+    pair.a.run("export", &["--snapshot", "mon", &file("mon.img")]).ok();
+
+    let b = upgraded(&pair.b);
+    for (sale, node, day, before) in [(1, &b, "tue", "mon"), (2, &pair.a, "wed", "tue")] {
+        assert_mirror(&pair.a, &b, sale);
+        night(node, day, before, sale);
+    }
+    assert!(b.run("import", &[&file("mon.img"), "--yes"]).refused().contains("upgrade"));
+    b.kill();
+    pair.b.start();
+    assert_mirror(&pair.a, &pair.b, 3);
+    pair.b.run("audit", &[]).ok();
+
+    let (a, b) = (upgraded(&pair.a), upgraded(&pair.b));
+    assert_mirror(&a, &b, 4);
+    night(&a, "thu", "wed", 4);
+    a.run("verify", &[]).ok();
+    a.run("import", &[&file("mon.img"), "--yes"]).ok();
 }

@@ -13,7 +13,7 @@ An import's history contains the writes that it replaces, so the peer proved its
 
 ## Fix
 
-Across an import whose copy is not whole here, a volume or replica becomes a copy. An import is known by its copy, whose base is later than its tip, so no format changes. Giving it no parents was not built: every import would need a `resolve`. The cost is a further copy when the nodes differed. A peer of 0.2.0 still drops its versions.
+Across an import whose copy is not whole here, a volume or replica becomes a copy. An import is known by its copy, whose base is later than its tip, so no format changes. Giving it no parents was not built: every import would need a `resolve`. The cost is a further copy when the nodes differed. A peer of 0.2.0 still drops its versions, so `import` refuses to replace data beside one, if it has met it since its start. `make test-rolling` shows that.
 
 ## Tests
 
