@@ -1,6 +1,6 @@
 # K10: A full disk and a dead one spoil a copy, with no loss reported
 
-Status: open in part
+Status: fixed as far as two nodes can
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -15,15 +15,24 @@ Only the loser's own blocks counted as a loss ([N125](N125-a-copy-that-gave-way-
 
 Any block of a once whole copy that neither node has is a loss, whose size counts all such blocks. It is found as the new disk is filled. A copy gives up nothing more while the peer is known to lack it.
 
-## What is left
+Nor does it while the peer has told of a damaged block, also after a cut and a restart. And a shrunk copy gives up a block that the volume overwrites only while the disk is nearly full, and has no snapshot left to drop.
 
-The blocks are still gone. A full node in a cut has heard the same whether its peer is sound or dead, and G50 has it sell on in the first run. And a keeper may die a moment after any check.
-So only never giving anything up would keep them. That would stop the second node's sales as [S9](S09-a-waiting-copy-fills-the-disk.md) stops the first's, and was not built. [N490](N490-a-rolled-back-keeper-gives-up-its-copy.md) has an attempt at handing the copy over.
+## What no pair can avoid
+
+A node in a cut has a full disk, and is asked for a sale. All that it could drop are blocks of a copy, which the peer had when they last met.
+
+| Run | If it drops them | If it refuses the sale |
+|---|---|---|
+| The peer is sound | Nothing is lost | The depot stops selling in a cut |
+| The peer's disk has died, or dies before there is room again | They are lost | Nothing is lost |
+
+It has heard the same in both, so it acts the same. Refusing would end this loss, and stop every depot whose two equal disks fill under a copy, with no fault at all. That was weighed and not built: the loss takes a dead disk as well, spares the loser's own blocks, and is reported.
+[S9](S09-a-waiting-copy-fills-the-disk.md) is the same choice on the node that refuses.
 
 ## Tests
 
-These fail without the fix: `what_a_copy_gives_up_after_its_keeper_has_died`, `a_shrunk_copy_gives_up_no_more` and `to_ask_a_new_disk_for_them_in_vain_is_a_loss`, which is the test that demanded silence.
+These fail without the fix: `what_a_copy_gives_up_after_its_keeper_has_died`, both `a_shrunk_copy_gives_up_no_more_*`, `a_copy_gives_up_nothing_while_its_keeper` and `to_ask_a_new_disk_for_them_in_vain_is_a_loss`, which is the test that demanded silence.
 
 ## Cost
 
-Such a copy needs an `accept`. A full second node fails more writes while the first's disk is out.
+Such a copy needs an `accept`. A full second node fails more writes while the first's disk is out, or has a damaged block.

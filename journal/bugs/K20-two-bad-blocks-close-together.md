@@ -1,18 +1,33 @@
-# K17, K18 and K20: What bad sectors can still cost
+# K20: Two bad blocks in one frame or cell stop the start, or fail the disk
 
-Status: open
+Status: open in part
 Found by: a review of the known limits.
 
-No code was tried for these.
+## How it showed
 
-## K17: A resync goes on without a block that was unreadable for 20 s
+With two bad blocks in one frame of the log or the checkpoint, the node did not start and `export` failed too. So 8 KiB of damage cost every sale of a cut. Two in one cell of the map fail the disk.
 
-The block is on the source's disk alone, and the switch gives up only the version that it had replaced. Since [T1](T01-the-sweep-zeroes-what-it-cannot-read.md) the source keeps its sector, so the block arrives whenever it can be read. Waiting longer would not bring it back, and would keep every later sale on one disk ([L1](L01-holes-from-passing-read-errors.md)).
+## Cause
 
-## K18: A block that rots after a full disk has given up its replica is lost
+Each has one block of parity, which lies next to it. Recovery ended at the first frame that it could not mend, and the tests demanded only that refusal. Nothing read or renewed the checkpoint of a quiet store, so damage could gather there for months.
 
-From then on the block has one disk. A fresher reading would shorten the time before that, and not the time after. The only cure is to keep the replica, which stops sales on the full disk ([N113](N113-a-flapping-link-keeps-a-full-disks-replica.md)).
+## What is fixed
 
-## K20: Two bad blocks in one frame or cell stop the start, or fail the disk
+`export --salvage` reads around such a frame of the log or the journal (`start/salvage.rs`), and the refusal names it. It finds the later commits by their heads. The image lacks that frame's writes, and what a sweep in it had moved, and comes with a warning.
+The first two ways to find the log's later zones each lost further blocks in the test: both took a zone's last known successor. Now the heads vote on where each run of zones begins.
 
-Each has one block of parity, which lies next to it. What two blocks held is gone, checksums included, so the peer cannot be asked for it block by block. Nothing is overwritten and no answer is wrong, and [errors that pass](T43-a-read-error-stops-the-start-or-the-disk.md) are now read again. Lasting damage needs a second parity or a distant duplicate, and so a new format.
+A running store also writes a new checkpoint each day, which replaces all that a start would read but the map.
+
+## What is left
+
+The node still does not start. Nothing shows which blocks the frame wrote, so it would serve old data. Nothing can be salvaged if the frame is in the dump itself, and copies never are.
+A cell of the map still fails the disk, and `export --zero-unreadable` saves the rest. Its checksums are gone, so the peer cannot be asked for its blocks one by one.
+Those need a distant duplicate, and so a new format. That was not tried.
+
+## Tests
+
+`the_lone_writes_after_a_ruined_commit_can_be_salvaged` with real processes. In the store, two tests `a_salvage_*` and `a_running_store_replaces_a_ruined_checkpoint`. `a_store_starts_although_two_blocks` is expected to fail.
+
+## Cost
+
+One checkpoint a day on a quiet store. No format changes.

@@ -19,6 +19,11 @@ Letting the loser keep the copy would spare the seller. That was not built, sinc
 
 Handing the copy over to the node with room, or else to the standby, was built (`experiments/copy-custody.patch`). The seller then sold through the cut, but a rollback could leave the copy whole on neither node ([N490](N490-a-rolled-back-keeper-gives-up-its-copy.md)), so it was taken out.
 
+## What no pair can avoid
+
+Both disks are full, and the link is cut. In one run only `a` is asked for sales, in another only `b`, and in a third both. Each node cannot tell its own run from the third. If each sold on in its own, both would in the third, and neither would keep the copy.
+So one of them must refuse sales. Which one could be chosen better than by name, and that part is open.
+
 ## Tests
 
 `a_copy_that_can_fill_the_disk_is_warned_of_before_it_has_grown`, with real processes. `a_waiting_copy_stops_no_sale_in_a_cut` is expected to fail.

@@ -242,6 +242,23 @@ fn a_damaged_block_of_metadata_costs_no_lone_write_and_is_mended_and_reported() 
     }
 }
 
+/// K20.
+#[test]
+fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    pair.b.stop();
+    let record = Record::written(&pair.a, 0..100);
+    pair.a.stop();
+    for block in [0, 1] {
+        flip_bit(&data_dir(&pair.a).join("log"), block * BLOCK + 20 + block);
+    }
+    pair.a.try_start().expect_err("a commit is missing");
+    assert_mentions(&pair.a.log_tail(1), "export --salvage");
+    let image = pair.scratch().join("salvage.img");
+    pair.a.run("export", &[text(&image), "--salvage"]).ok();
+    record.assert_in_image(&image);
+}
+
 #[test]
 fn damage_to_the_last_commit_costs_only_that_block_and_is_reported() {
     // The node rests 50 ms after a commit, and then vouches for it. It must be killed before that.

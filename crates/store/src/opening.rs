@@ -16,8 +16,8 @@ pub enum OpenError {
     #[error("the store is intact, but has format {}, and this program reads format {VERSION}; {}", .0, remedy(*.0))]
     Version(u32),
     #[error(
-        "the store's {0} is damaged; keep these files, since they may hold writes that the other \
-         node lacks, and start this node with an empty data directory to refill it"
+        "the store's {0} is damaged; keep these files for `twinvol export --salvage`, since they may \
+         hold writes that the other node lacks, and start this node with an empty data directory to refill it"
     )]
     Damaged(&'static str),
     #[error(
@@ -145,6 +145,17 @@ pub(crate) fn read_checkpoint(
     disk: &mut dyn Disk,
     superblock: &Superblock,
     mends: &mut Vec<Mend>,
+    load: impl FnMut(&[u8]) -> Result<(), OpenError>,
+) -> Result<(), OpenError> {
+    read_checkpoint_from(disk, superblock, &mut 0, mends, load)
+}
+
+/// After an error, `next` is where the frame that caused it starts.
+pub(crate) fn read_checkpoint_from(
+    disk: &mut dyn Disk,
+    superblock: &Superblock,
+    next: &mut u64,
+    mends: &mut Vec<Mend>,
     mut load: impl FnMut(&[u8]) -> Result<(), OpenError>,
 ) -> Result<(), OpenError> {
     // Small enough for the daemon to reuse its buffers.
@@ -156,8 +167,9 @@ pub(crate) fn read_checkpoint(
     {
         return Err(DAMAGED);
     }
-    let (mut offset, mut ahead) = (0, Bytes::new());
-    while offset < checkpoint.bytes {
+    let mut ahead = Bytes::new();
+    while *next < checkpoint.bytes {
+        let offset = *next;
         let left = usize::try_from(checkpoint.bytes - offset).map_err(|_| DAMAGED)?;
         let needed = if ahead.is_empty() { Some(BLOCK_BYTES) } else { format::frame_bytes(&ahead) };
         let needed = needed.filter(|&needed| needed <= left).unwrap_or(0);
@@ -186,7 +198,7 @@ pub(crate) fn read_checkpoint(
         }
         let ((), payload, _) = found.ok_or(DAMAGED)?;
         load(payload)?;
-        offset += frame.len() as u64;
+        *next += frame.len() as u64;
     }
     Ok(())
 }

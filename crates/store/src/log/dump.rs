@@ -7,7 +7,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::layout::cursor_at;
-use crate::contents::Contents;
 use crate::contents::bucket::Bucket;
 use crate::contents::change::{Change, Frontier};
 use crate::contents::directory::Segment;
@@ -15,6 +14,7 @@ use crate::contents::parked::Lot;
 use crate::contents::recent::Recent;
 use crate::contents::versions::Versions;
 use crate::contents::zones::Zones;
+use crate::contents::{Contents, Cursor};
 use crate::disk::File;
 use crate::entry::Units;
 use crate::notes::Notes;
@@ -162,12 +162,15 @@ pub(crate) fn replay(
 ) -> Result<(), OpenError> {
     let mut at = cursor_at(start.min(format::MAX_COUNT));
     for change in changes {
-        let has_place =
-            change.written().is_none() || contents.recent.zones.address(at.data).is_some();
-        if !(has_place && contents.accepts(change)) {
+        if !can_replay(contents, change, &at) {
             return Err(DAMAGED_LOG);
         }
         contents.apply(change, &mut at);
     }
     Ok(())
+}
+
+pub(crate) fn can_replay(contents: &Contents, change: &Change, at: &Cursor) -> bool {
+    let has_place = change.written().is_none() || contents.recent.zones.address(at.data).is_some();
+    has_place && contents.accepts(change)
 }

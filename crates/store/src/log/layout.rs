@@ -52,6 +52,13 @@ pub(crate) fn length(data_blocks: usize, change_bytes: usize) -> u64 {
     HEAD_BLOCKS + (data_blocks + if change_bytes > INLINE_BYTES { more } else { 0 }) as u64
 }
 
+impl Head {
+    /// Of its commit, in blocks.
+    pub(crate) fn length(&self) -> u64 {
+        HEAD_BLOCKS + u64::from(self.data_blocks) + u64::from(self.more.map_or(0, |it| it.0))
+    }
+}
+
 impl Commit {
     /// Its blocks, and where it ends.
     pub(crate) fn lay_out(&self, store_id: u64) -> (Vec<Bytes>, Position) {

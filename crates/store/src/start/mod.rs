@@ -10,12 +10,15 @@
 //! | More of a checkpoint's, or both superblocks | Refuse to open | (never named until synced) |
 //! | One block of a cell | Made again when it is read or scrubbed | (the same) |
 //! | More of a cell | The store fails when it needs those pages | (the same) |
+//!
+//! A store that is refused for its log or its journal can still be read: see [`salvage`].
 
 pub(super) mod build;
 mod check;
 pub(super) mod convert;
 #[cfg(feature = "synthetic")]
 pub(super) mod forge;
+pub(super) mod salvage;
 mod tail;
 
 use bytes::Bytes;

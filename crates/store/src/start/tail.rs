@@ -65,8 +65,7 @@ pub(super) fn read(
     superblock: &Superblock,
 ) -> Result<Tail, OpenError> {
     let (store_id, mut end) = (superblock.store_id, superblock.checkpoint.through);
-    let (ahead, unreadable) = Default::default();
-    let mut reader = Reader { disk, zones, store_id, first: end.block, ahead, unreadable };
+    let mut reader = Reader::new(disk, zones, store_id);
     let mut tail = Tail {
         commits: Vec::new(),
         strays: 0,
@@ -116,7 +115,23 @@ pub(super) fn read(
     Ok(tail)
 }
 
-impl Reader<'_> {
+/// The commits from `start` on, as far as they are intact.
+pub(super) fn read_chain(
+    disk: &mut dyn Disk,
+    zones: Zones,
+    store_id: u64,
+    mut start: Position,
+) -> Vec<Found> {
+    let mut reader = Reader::new(disk, zones, store_id);
+    std::iter::from_fn(|| reader.commit(start).ok()?.inspect(|it| start = it.end)).collect()
+}
+
+impl<'a> Reader<'a> {
+    fn new(disk: &'a mut dyn Disk, zones: Zones, store_id: u64) -> Reader<'a> {
+        let (first, ahead, unreadable) = Default::default();
+        Reader { disk, zones, store_id, first, ahead, unreadable }
+    }
+
     /// Fewer if the log has no zones for all.
     fn blocks(&mut self, positions: Range<u64>) -> Vec<(Address, Outcome)> {
         let passed =

@@ -25,6 +25,10 @@ fn lost_in(contents: &Contents, disk: &mut Chaos) -> Vec<u32> {
         .collect()
 }
 
+fn checkpoint_of(rig: &Rig) -> crate::format::Checkpoint {
+    crate::opening::read_superblock(&mut rig.disk.clone()).unwrap().0.checkpoint
+}
+
 fn cell_of(rig: &Rig, block: u32) -> Vec<Address> {
     rig.store.contents.directory.segment_of(block).addresses(rig.store.contents.geometry())
 }
@@ -69,6 +73,90 @@ fn a_commit_with_two_damaged_blocks_that_is_vouched_for_is_not_taken_for_torn() 
     // The parity's flipped bit may lie over the padding, so it gets another.
     rig.disk.unreadable.extend(rig.store.contents.recent.zones.address(start + 1));
     assert!(matches!(crate::recover(&mut rig.disk), Err(OpenError::Damaged("commit log"))));
+}
+
+/// Open: what is left of K20.
+#[test]
+#[should_panic = "Damaged"]
+fn a_store_starts_although_two_blocks_of_a_cell_are_bad() {
+    let mut rig = lived_in();
+    rig.kill(false);
+    rig.disk.unreadable.extend(&cell_of(&rig, 0)[..2]);
+    crate::recover(&mut rig.disk).unwrap().start(&mut rig.disk, Tuning::tiny()).unwrap();
+}
+
+/// K20.
+#[test]
+fn a_running_store_replaces_a_ruined_checkpoint_within_a_day() {
+    let mut tuning = Tuning::tiny();
+    tuning.paging.scrub_lap = Duration::from_secs(24 * 60 * 60);
+    let mut rig = Rig::new(BLOCKS, tuning);
+    (0..BLOCKS).for_each(|block| rig.write([(block, block + 1)]));
+    rig.pass(Duration::from_secs(2 * 60 * 60));
+    let file = checkpoint_of(&rig).file();
+    rig.disk.unreadable.extend((0..2).map(|block| Address { file, block }));
+    rig.pass(Duration::from_secs(26 * 60 * 60));
+    rig.restart();
+    assert_eq!(lost_in(rig.store.contents(), &mut rig.disk), []);
+}
+
+/// K20. Nothing is swept, so each commit has only its own blocks.
+#[test]
+fn a_salvage_lacks_only_the_writes_of_a_frame_that_is_beyond_mending() {
+    const EACH: u32 = 7;
+    for is_journaled in [false, true] {
+        let mut tuning = Tuning::tiny();
+        tuning.paging = crate::Paging { geometry: tuning.paging.geometry, ..Default::default() };
+        tuning.paging.unjournaled_blocks = if is_journaled { 8 } else { 1000 };
+        (tuning.min_journal_bytes, tuning.paging.record_reserve_blocks) = (1 << 20, 16);
+        let (mut rig, mut frames) = (Rig::new(BLOCKS, tuning), Vec::new());
+        rig.write([(0, 1)]);
+        for first in (0..BLOCKS).step_by(EACH as usize) {
+            let (start, checkpoint) = (rig.store.commits.end.block, checkpoint_of(&rig));
+            rig.write((first..first + EACH).map(|block| (block, block + 1)));
+            rig.pass(Duration::from_millis(200));
+            let (file, block) = (checkpoint.file(), crate::entry::narrow(checkpoint.bytes / 4096));
+            frames.push([0, 1].map(|at| match is_journaled {
+                true => Address { file, block: block + at },
+                false => rig.store.contents.recent.zones.address(start + u64::from(at)).unwrap(),
+            }));
+        }
+        rig.kill(false);
+        for (frame, first) in frames.into_iter().zip((0..).step_by(EACH as usize)) {
+            let mut disk = rig.disk.clone();
+            disk.unreadable.extend(frame);
+            assert!(crate::recover(&mut disk).is_err());
+            let lost = lost_in(&crate::salvage(&mut disk).unwrap().patched, &mut disk);
+            assert!(
+                lost.iter().all(|it| (first..first + EACH).contains(it)),
+                "{frame:?} costs {lost:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_salvage_of_a_swept_store_gives_no_block_anothers_data() {
+    let (mut rig, mut salvaged) = (Rig::new(BLOCKS, Tuning::tiny()), 0);
+    for written in 0..BLOCKS {
+        rig.write([(written, written + 1)]);
+        for file in [File::Log, File::CheckpointA, File::CheckpointB] {
+            for &block in rig.disk.image(file).blocks.keys() {
+                let mut disk = rig.disk.clone();
+                disk.unreadable.extend([block, block + 1].map(|block| Address { file, block }));
+                if crate::recover(&mut disk).is_err()
+                    && let Ok(crate::Salvaged { patched, .. }) = crate::salvage(&mut disk)
+                {
+                    for block in 0..BLOCKS {
+                        let value = value_in(&patched, &mut disk, patched.volume(), block);
+                        assert!([None, Some(0), Some(block + 1)].contains(&value));
+                    }
+                    salvaged += 1;
+                }
+            }
+        }
+    }
+    assert!(salvaged > 100, "{salvaged}");
 }
 
 #[test]

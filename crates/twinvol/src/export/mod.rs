@@ -192,7 +192,10 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let mut files = directory.open_store(&lock, false)?;
     directory.check_if_overwritten(&mut files, false);
     let memo = MemoFile::peek(directory.memo());
-    let store = Offline::with_memo(&mut files, memo.as_deref())?;
+    let (store, is_salvaged) = match Offline::with_memo(&mut files, memo.as_deref()) {
+        Ok(store) => (store, false),
+        Err(error) => (salvage(image, &mut files).ok_or(error)?, true),
+    };
     let snapshots = SnapshotReport::list(store.snapshots(), None);
     let read: ReadSnapshot =
         &mut |id, visit| Ok(store.read_all(&mut files, Export::Copy(id), visit)?);
@@ -209,6 +212,12 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
             BackupFlaw::Stopped
         })?;
         Export::Copy(snapshot.copy_id()?)
+    } else if is_salvaged {
+        eprintln!(
+            "WARNING: a part of the store's log is damaged, so this image lacks the writes in that part, \
+             and has later ones. Nothing shows which blocks are old, so check it before any use."
+        );
+        Export::Volume
     } else {
         check_stopped(image, &store, memo.as_deref(), files.home())?;
         image.args.copy.map_or(Export::Volume, Export::Copy)
@@ -231,6 +240,13 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
         taken.map_err(|error| io::Error::other(format!("{error:#}")))
     })?;
     Ok(())
+}
+
+/// Only the volume can be, and only if that is asked for.
+fn salvage(image: &Image<'_>, files: &mut twinvol_host::disk::Files) -> Option<Offline> {
+    let args = image.args;
+    let is_volume = args.copy.is_none() && args.snapshot.is_none() && args.since.is_none();
+    (args.salvage && is_volume).then(|| Offline::salvage(files).ok())?
 }
 
 /// No daemon is there to refuse, and a nightly backup reads no warnings.

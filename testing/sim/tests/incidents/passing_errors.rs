@@ -404,19 +404,28 @@ fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
     });
 }
 
-/// K37.
+/// K37. In the end A reads nothing, so only an earlier reading can serve. Without a reserve there is none.
 #[test]
 fn a_disk_that_fills_by_degrees_has_its_replica_read_before_a_sale_needs_the_room() {
-    let mut setup = Setup { reserve_blocks: Some(400), ..Setup::new(1, Layout::dense(5000)) };
-    setup.config.store.paging.cached_pages = 1024;
-    let mut pair = beside_a_large_replica(setup);
-    pair.limit_disk(B, Some(400));
-    pair.set_disk_latency(A, millis(110));
-    assert!((3001..5000).any(|block| {
-        pair.write(B, block);
-        pair.run_for(millis(100));
-        noticed(&mut pair, |it| matches!(it, Notice::ReplicaGivenUp { .. }))
-    }));
+    let sells_on = [Some(400), None].map(|reserve_blocks| {
+        let mut setup = Setup { reserve_blocks, ..Setup::new(1, Layout::dense(5000)) };
+        setup.config.store.paging.cached_pages = 1024;
+        let mut pair = beside_a_large_replica(setup);
+        let sale = pair.read(A, 5);
+        pair.until(|world| world.damage_block(A, 5, true));
+        pair.limit_disk(B, Some(400));
+        let sells_on = (3001..5000).find_map(|block| {
+            pair.run_for(millis(20));
+            pair.fail_reads_of_slots(A, block > 3300);
+            let is_sold = pair.try_write(B, block).is_ok();
+            let is_given_up = noticed(&mut pair, |it| matches!(it, Notice::ReplicaGivenUp { .. }));
+            (is_given_up || !is_sold).then_some(is_sold)
+        });
+        pair.fail_reads_of_slots(A, false);
+        assert_eq!(pair.read(A, 5), sale);
+        sells_on
+    });
+    assert_eq!(sells_on, [Some(true), Some(false)]);
 }
 
 /// K17.

@@ -607,7 +607,23 @@ fn copies_share_their_blocks_on_a_new_disk_too() {
     (0..100).for_each(|block| _ = pair.write(A, block));
 }
 
-/// Open: T62.
+/// T62.
+#[test]
+fn a_full_disk_mirrors_again_if_the_peer_has_trimmed_what_did_not_fit() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
+    pair.limit_disk(B, Some(150));
+    (0..400).for_each(|block| _ = pair.write(A, block));
+    pair.run_for(millis(3000));
+    assert_eq!(pair.status(A).state, State::Separated);
+    let cells = pair.layout().block(20).start..pair.layout().cells();
+    let trim = pair.start_zero(A, cells);
+    pair.wait_for(trim).unwrap();
+    pair.heal_until(State::Connected);
+    (0..100).for_each(|block| _ = pair.write(A, block));
+    assert!(pair.both_are(State::Connected));
+}
+
+/// Open: what is left of T62.
 #[test]
 #[should_panic = "it stays full"]
 fn a_trim_on_the_peer_makes_room_on_a_disk_that_is_too_full_to_mirror() {
