@@ -19,14 +19,16 @@ T3's tests had one fault each.
 
 `Late` keeps a set for each pause of the last minute, across meetings.
 
+That minute at first included paused time, and an older write was then taken. So a second pause of over a minute, or a write that lay unread for as long, brought the bug back. Now only running time counts, a set stays while a write from before it is under way, and a write that is older than a forgotten set is refused (`writes/overwritten.rs`). What a switch has brought had the same mistake.
+
 ## What else was tried
 
 Nothing. One set for all pauses would refuse a write because of others that came before it.
 
 ## Test
 
-`so_does_one_that_waits_through_a_second_pause` and `so_does_one_that_waits_through_a_new_meeting`.
+`so_does_one_that_waits_through_a_second_pause`, `so_does_one_whose_second_pause_lasts_for_minutes`, `so_does_one_that_lies_unread_for_minutes` and `so_does_one_that_waits_through_a_new_meeting`.
 
 ## Cost
 
-A set of blocks for each pause, for a minute.
+A set of blocks for each pause, for a minute. A write that lies unread through a pause and for a minute more fails whatever its blocks, if the peer wrote in that minute.

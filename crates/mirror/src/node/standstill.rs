@@ -31,7 +31,7 @@ impl Node {
         // The peer counts from the last that it heard, which may be well before this gap.
         if now > last + periods.late() {
             self.timers.woke_at = now;
-            self.parts.writes.woke(now);
+            self.parts.writes.woke(now, now - last);
             self.patience.start_afresh();
             self.impatience.start_afresh();
         }

@@ -75,8 +75,17 @@ impl Writes {
     }
 
     /// The process has not run for so long that its clients may have turned to the peer.
-    pub(crate) fn woke(&mut self, now: Duration) {
-        self.late.woke(now);
+    pub(crate) fn woke(&mut self, now: Duration, stood_for: Duration) {
+        self.late.woke(now, stood_for);
+    }
+
+    pub(super) fn expire_late(&mut self, now: Duration) {
+        let Writes { late, queue, parked, forwarded, applied, .. } = self;
+        late.expire(now, |time| {
+            let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
+            let writes = unapplied.chain(applied.iter().flat_map(|it| &it.write));
+            writes.filter_map(Write::caller).any(|it| it.sent_after < time)
+        });
     }
 
     /// The volume is about to become the replica, or a merge with it.

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use twinvol_store::BlockSet;
 
+use super::overwritten::Overwritten;
 use crate::change::overlap;
 use crate::durability::FeedPlace;
 use crate::versions::Versions;
@@ -39,10 +40,10 @@ pub(super) struct Late {
     /// Our clients' writes from before this are late.
     before: Duration,
     began_at: Duration,
-    /// The end of each recent pause, and what the peer's clients wrote from then until the next.
-    since_pause: Vec<(Duration, BlockSet)>,
+    /// What the peer's clients wrote from the end of each pause until the next.
+    since_pause: Overwritten,
     /// What each recent switch has brought, with the `before` of its time.
-    brought: Vec<(Duration, BlockSet)>,
+    brought: Overwritten,
     /// Changed blocks that only the peer's clients have written, through this node.
     for_peer: BlockSet,
     /// On the leader: where the peer's late writes are refused, and until when that is remembered.
@@ -72,10 +73,10 @@ impl Late {
         self.contested = None;
     }
 
-    pub(super) fn expire(&mut self, now: Duration) {
+    pub(super) fn expire(&mut self, now: Duration, is_needed: impl Fn(Duration) -> bool) {
         self.contested.take_if(|(blocks, until)| now >= *until && !blocks.is_empty());
-        self.brought.retain(|(before, _)| now < *before + CONTESTED_FOR);
-        self.since_pause.retain(|(woke_at, _)| now < *woke_at + CONTESTED_FOR);
+        self.brought.expire(now, &is_needed);
+        self.since_pause.expire(now, &is_needed);
     }
 
     /// On a follower: its clients' writes so far are late, unless the leader would refuse them all.
@@ -85,26 +86,25 @@ impl Late {
         }
     }
 
-    pub(super) fn woke(&mut self, now: Duration) {
-        self.since_pause.push((now, BlockSet::new()));
+    pub(super) fn woke(&mut self, now: Duration, stood_for: Duration) {
+        self.brought.keep_longer(stood_for);
+        self.since_pause.keep_longer(stood_for);
+        self.since_pause.push(now, now, &BlockSet::new());
     }
 
     /// One of the peer's clients has written, and this volume has that.
     pub(super) fn peer_wrote(&mut self, blocks: Range<u32>) {
-        if let Some((_, written)) = self.since_pause.last_mut() {
-            written.insert_range(blocks);
-        }
+        self.since_pause.add(blocks);
     }
 
     pub(super) fn was_overtaken_in_pause(&self, sent_after: Duration, blocks: Range<u32>) -> bool {
-        let mut since = self.since_pause.iter().filter(|(woke_at, _)| sent_after < *woke_at);
-        since.any(|(_, written)| written.intersects(blocks.clone()))
+        self.since_pause.overtakes(sent_after, &blocks)
     }
 
     /// The volume is about to take these blocks from the peer.
     pub(super) fn switching(&mut self, now: Duration, blocks: &BlockSet) {
-        if !self.before.is_zero() && now < self.before + CONTESTED_FOR {
-            self.brought.push((self.before, blocks.clone()));
+        if !self.before.is_zero() {
+            self.brought.push(now, self.before, blocks);
         }
     }
 
@@ -114,8 +114,7 @@ impl Late {
 
     /// For a write of this node's own clients.
     pub(super) fn judge_own(&self, sent_after: Duration, blocks: Range<u32>) -> Judgement {
-        let mut since = self.brought.iter().filter(|(before, _)| sent_after < *before);
-        if since.any(|(_, brought)| brought.intersects(blocks.clone()))
+        if self.brought.overtakes(sent_after, &blocks)
             || self.was_overtaken_in_pause(sent_after, blocks)
         {
             Judgement::Refuse
@@ -184,7 +183,7 @@ mod tests {
     fn a_leader_that_wrote_nothing_alone_takes_a_late_write_however_long_that_lasts() {
         let mut late = Late::default();
         late.begin(Duration::ZERO, Duration::ZERO, Some(&BlockSet::new()));
-        late.expire(2 * CONTESTED_FOR);
+        late.expire(2 * CONTESTED_FOR, |_| false);
         let write = Forwarded { is_late: true, seen: None, is_trial: false };
         assert!(matches!(late.judge_forwarded(write, 0..1), Judgement::Apply));
     }

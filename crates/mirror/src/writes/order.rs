@@ -84,7 +84,7 @@ impl Writes {
         mut route: Route,
         may_make_room: bool,
     ) -> Result<(), NoRoom> {
-        self.late.expire(out.now);
+        self.expire_late(out.now);
         if matches!(route, Route::Lead { .. } | Route::Forward { is_guest: false }) {
             versions.forget_spared();
         }

@@ -109,6 +109,34 @@ fn so_does_one_that_waits_through_a_second_pause() {
 }
 
 #[test]
+fn so_does_one_whose_second_pause_lasts_for_minutes() {
+    is_overtaken_in_a_pause_and_read_after(|pair, side| {
+        pair.pause(side, true);
+        pair.run_for(millis(130_000));
+        pair.pause(side, false);
+        pair.run_for(millis(3000));
+    });
+}
+
+#[test]
+fn so_does_one_that_lies_unread_for_minutes_whether_or_not_the_link_held() {
+    for (side, pause) in Side::BOTH.into_iter().flat_map(|it| [(it, 500), (it, 5000)]) {
+        let mut pair = filled_pair(1);
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 0));
+        let older = pair.begin_write(side, 1);
+        let unread = pair.leave_unread(side, older);
+        pair.pause(side, true);
+        let newer = pair.begin_write(side.peer(), 1);
+        pair.run_for(millis(pause));
+        pair.pause(side, false);
+        let newer = pair.wait_for(newer).unwrap()[0];
+        pair.run_for(millis(130_000));
+        pair.read_at_last(side, unread);
+        gives_way(&mut pair, older, newer);
+    }
+}
+
+#[test]
 fn so_does_one_that_waits_through_a_new_meeting() {
     is_overtaken_in_a_pause_and_read_after(|pair, _| {
         pair.run_for(millis(100));
