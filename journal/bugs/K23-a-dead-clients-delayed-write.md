@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: open
+Status: fixed, but impossible behind a proxy
 Found by: a review of the known limits.
 
 ## How it showed
@@ -9,10 +9,30 @@ Behind a proxy, where only the network has delayed the write, or where the succe
 
 ## Cause
 
-An NBD request has no date.
+A request's arrival counted as a sign of life, and each sign held for 10 ms more. But an NBD request has no date.
+
+## Why the checks missed it
+
+In their tests, a node always stood still.
+
+## Fix
+
+Both rules have gone. The only sign of life is a byte that the client's TCP has acknowledged, so a write waits for one if another connection has written its blocks since the last.
+
+Linux delays that acknowledgement by 40 ms, but not once its program has read a second small packet. So the first question takes two bytes. The fifth byte of every reply is zero, and can now go ahead too, which leaves four questions as before.
+
+## What else was tried
+
+Nothing. To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
+
+## Test
+
+`a_dead_clients_write_that_only_the_network_has_delayed_does_not_land_late`, and `a_tcp_write_gives_way_to_all_that_began_since_its_client_was_seen`.
+
+## Cost
+
+Such a write takes a round trip and a few milliseconds more. So does the first write of a TCP client that was idle through 4,096 others or a reconnection of the nodes. If that client closes without waiting for the reply, its write is dropped.
 
 ## What is left
 
-Two runs look alike. In one, a client sends a write and dies, its successor writes, and a proxy then delivers the first write. In the other, the first client lives, and sends its write after the second. The node gets the same packets, and in the second run the write must land.
-
-Without a proxy there is no such proof: the node could ask each client whether it is there before any write to a block that another connection has written. That would cover the network's delay and the 10 ms. It costs a delayed acknowledgement, up to 40 ms, for each such write, and holds up the writes behind it. It was not built.
+Behind a proxy, two runs look alike. In one, a client sends a write and dies, its successor writes, and the proxy then delivers the first write. In the other, the first client lives, and sends its write after the second. The node gets the same packets, and in the second run the write must land.

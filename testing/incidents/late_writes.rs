@@ -290,13 +290,19 @@ fn die_in_a_pause([victim, heirs, paused]: [Side; 3], die: impl Fn(&Node, Client
     outlive_the_dead(&pair, victim, heir, &newer);
 }
 
+const DEAD_TABLE: &str =
+    "add table inet dead; add chain inet dead arriving { type filter hook input priority 0; }";
+
+fn port(client: &mut Client) -> u16 {
+    let Stream::Tcp(socket) = client.halves().0.stream() else { panic!("it is TCP") };
+    socket.local_addr().unwrap().port()
+}
+
 /// Nothing more comes from this client, not even its end.
 fn lose_power(node: &Node, mut client: Client) {
-    let Stream::Tcp(socket) = client.halves().0.stream() else { panic!("it is TCP") };
-    let port = socket.local_addr().unwrap().port();
+    let port = port(&mut client);
     let silence = format!(
-        "add table inet dead; \
-         add chain inet dead arriving {{ type filter hook input priority 0; }}; \
+        "{DEAD_TABLE}; \
          add rule inet dead arriving iifname lo tcp sport {port} drop; \
          add rule inet dead arriving iifname lo tcp dport {port} drop"
     );
@@ -317,6 +323,28 @@ fn the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late() {
     use Side::{A, B};
     for places in [[A, A, A], [B, B, B], [B, A, A], [B, A, B]] {
         die_in_a_pause(places, lose_power);
+    }
+}
+
+#[test]
+fn a_dead_clients_write_that_only_the_network_has_delayed_does_not_land_late() {
+    for (side, heirs) in Side::BOTH.into_iter().flat_map(|it| Side::BOTH.map(|heirs| (it, heirs))) {
+        let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+        let victim = pair.node(side);
+        let (mut client, mut heir) = (victim.client(), pair.node(heirs).client());
+        let nft = |script: String| _ = twinvol_rig::run(victim.command("nft").arg(script)).ok();
+        let rule =
+            format!("add rule inet dead arriving iifname lo tcp sport {}", port(&mut client));
+        nft(format!("{DEAD_TABLE}; {rule} drop"));
+        Record::default().send(&mut client, [1]).unwrap();
+        let mut newer = Record::default();
+        newer.try_write(&mut heir, [1]).unwrap();
+        // From now on it hears nothing, like a host that has died with a packet on its way.
+        nft(format!("flush table inet dead; {} drop", rule.replace("sport", "dport")));
+        // It is the length of the fault.
+        std::thread::sleep(Duration::from_millis(1500));
+        client.hang_up();
+        outlive_the_dead(&pair, victim, heir, &newer);
     }
 }
 

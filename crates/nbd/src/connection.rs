@@ -218,14 +218,14 @@ impl Connection {
     }
 
     /// Puts out one byte of the next reply, whichever request that will answer. NBD has no other way
-    /// to send a client something unasked. It works four times for each reply, and then returns false.
+    /// to send a client something unasked. It works five times for each reply, and then returns false.
     pub fn begin_reply_early(&mut self) -> bool {
         self.unanswered > 0 && reply::begin_early(&mut self.output, opened(&self.session))
     }
 
-    /// Some byte of the next reply has gone ahead.
-    pub fn has_begun_reply(&self) -> bool {
-        self.output.has_begun_any()
+    /// How many bytes of the next reply have gone ahead.
+    pub fn bytes_ahead(&self) -> usize {
+        self.output.bytes_ahead()
     }
 
     fn answering(&mut self) -> (&mut Output, &Session) {

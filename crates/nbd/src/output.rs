@@ -26,6 +26,12 @@ pub struct Output {
     begun: Option<(u32, usize)>,
 }
 
+/// The magic number, and the high byte of the error or the flags, which is always zero.
+fn opening(magic: u32) -> [u8; 5] {
+    let [a, b, c, d] = magic.to_be_bytes();
+    [a, b, c, d, 0]
+}
+
 impl Output {
     pub fn is_empty(&self) -> bool {
         self.remaining() == 0
@@ -49,29 +55,29 @@ impl Output {
         &mut self.tail
     }
 
-    /// Appends one more byte of the next reply's magic number. False if all of it has gone ahead.
+    /// Appends one more byte of the next reply's [`opening`]. False if all of it has gone ahead.
     pub(crate) fn begin_early(&mut self, magic: u32) -> bool {
-        let sent = self.begun.map_or(0, |(_, sent)| sent);
-        let Some(&byte) = magic.to_be_bytes().get(sent) else { return false };
+        let sent = self.bytes_ahead();
+        let Some(&byte) = opening(magic).get(sent) else { return false };
         self.tail().put_u8(byte);
         self.begun = Some((magic, sent + 1));
         true
     }
 
-    pub(crate) fn has_begun_any(&self) -> bool {
-        self.begun.is_some()
+    pub(crate) fn bytes_ahead(&self) -> usize {
+        self.begun.map_or(0, |(_, sent)| sent)
     }
 
     pub(crate) fn has_begun(&self, magic: u32) -> bool {
         self.begun.is_some_and(|(begun, _)| begun == magic)
     }
 
-    /// Appends what is left of the magic number. The rest of the header is to follow.
+    /// Appends what is left of the [`opening`]. The rest of the header is to follow.
     pub(crate) fn begin_reply(&mut self, magic: u32) -> &mut BytesMut {
         let (begun, sent) = self.begun.take().unwrap_or((magic, 0));
         assert_eq!(begun, magic, "a reply ends as it began");
         let out = self.tail();
-        out.put_slice(&magic.to_be_bytes()[sent..]);
+        out.put_slice(&opening(magic)[sent..]);
         out
     }
 

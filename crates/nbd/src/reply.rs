@@ -105,7 +105,7 @@ fn returns_data(request: &Header) -> bool {
 
 fn simple(output: &mut Output, request: &Header, errno: u32) {
     let out = output.begin_reply(magic::SIMPLE_REPLY);
-    out.put_u32(errno);
+    out.put_uint(errno.into(), 3);
     out.put_u64(request.cookie);
 }
 
@@ -117,7 +117,7 @@ fn start_chunk<'a>(
     body_bytes: usize,
 ) -> &'a mut BytesMut {
     let out = output.begin_reply(magic::STRUCTURED_REPLY);
-    out.put_u16(flags);
+    out.put_uint(flags.into(), 1);
     out.put_u16(kind);
     out.put_u64(request.cookie);
     out.put_u32(wire::length_field(body_bytes));

@@ -40,6 +40,8 @@ const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
 const ACKNOWLEDGES_FOR_OTHERS_WITHIN: Duration = Duration::from_millis(1500);
 /// It gets this long from the question in any case, since the daemon may have stood still before that.
 const LEAST_TO_ANSWER: Duration = Duration::from_secs(1);
+/// Linux delays its acknowledgement of one small packet by 40 ms, but not once a second has been read.
+const PROMPTING_BYTES: usize = 2;
 /// A host that answers no packet for this long has died. Keepalive finds that only of an idle connection.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
 
@@ -406,8 +408,10 @@ impl Client {
             return Ok(());
         }
         self.ask_with_next_byte(now)?;
-        // After four bytes of one reply, only the rest of that can ask it.
-        if !self.presence.is_asked() && !self.has_unsent() && self.nbd.begin_reply_early() {
+        // After five bytes of one reply, only the rest of that can ask it.
+        let is_new = !self.presence.is_asked();
+        let sends = (is_new || self.nbd.bytes_ahead() < PROMPTING_BYTES) && !self.has_unsent();
+        if sends && self.nbd.begin_reply_early() && is_new {
             self.asked_since = Some(now);
         }
         self.asked_since.get_or_insert(now);
@@ -415,7 +419,7 @@ impl Client {
     }
 
     /// The connections of a host die together, and would otherwise be waited for one after another.
-    /// This takes only the first of the four bytes that can go ahead of a reply.
+    /// This takes only the first of the five bytes that can go ahead of a reply.
     fn ask_ahead(&mut self, now: Duration, asks_all: bool) -> io::Result<()> {
         if self.unanswered_writes == 0 {
             self.asked_ahead = None;
@@ -425,7 +429,7 @@ impl Client {
             self.ask_with_next_byte(now)?;
             let is_asked = self.presence.is_asked()
                 || self.has_unsent()
-                || (!self.nbd.has_begun_reply() && self.nbd.begin_reply_early());
+                || (self.nbd.bytes_ahead() == 0 && self.nbd.begin_reply_early());
             self.asked_ahead = is_asked.then_some(now);
         }
         Ok(())

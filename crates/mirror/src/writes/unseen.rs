@@ -2,8 +2,9 @@
 //!
 //! Over TCP that is every client: the end of a connection may wait behind data, or look like a half
 //! close, or never come because the host has died. So the driver says when each was last *seen*. A write
-//! waits if another connection has written its blocks since then, and since it was sent, until its client
-//! is seen again. `late` asks the same of a write that is forwarded.
+//! waits if another connection has written its blocks since then, until its client is seen again. The
+//! write itself is no sign of life, since the network may have delayed it for any length of time.
+//! `late` asks the same of a write that is forwarded.
 //!
 //! The other write is dated by when it had arrived, and not by when it got its place. Or else each wait
 //! would make the writes behind it look new to each other, and they would all wait in turn, for ever.
@@ -18,8 +19,6 @@ use crate::origin::Caller;
 
 /// A write that is older than all of these waits, whatever its blocks.
 const RECENT_WRITES: usize = 4096;
-/// A sign of life holds for this long. Or else all writes that merely meet would wait for a round trip.
-const SAME_MOMENT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Unseen {
@@ -32,12 +31,12 @@ pub(super) struct Unseen {
     link_read_by: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Sighting {
+#[derive(Clone, Copy)]
+enum Sighting {
     /// When the client was last known to be there.
-    at: Duration,
-    /// How long after that it is taken to be there still.
-    holds_for: Duration,
+    At(Duration),
+    /// It has closed a socket that delays nothing, so it was there as of each request's date.
+    AtEachRequest,
 }
 
 struct Placed {
@@ -95,14 +94,14 @@ impl Vetting {
 impl Unseen {
     pub(super) fn set(&mut self, client: ClientId, last_seen: Option<Duration>) {
         match last_seen {
-            Some(at) => self.last_seen.insert(client, Sighting { at, holds_for: SAME_MOMENT }),
+            Some(at) => self.last_seen.insert(client, Sighting::At(at)),
             None => self.last_seen.remove(&client),
         };
     }
 
     /// It is known to have gone, and whoever comes after it may write at once.
     pub(super) fn parts(&mut self, client: ClientId) {
-        self.last_seen.entry(client).or_default().holds_for = Duration::ZERO;
+        self.last_seen.entry(client).or_insert(Sighting::AtEachRequest);
     }
 
     /// See [`crate::Event::LinkRead`]. What the link has brought in this turn is no older than that.
@@ -160,8 +159,10 @@ impl Unseen {
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
     fn in_doubt_from(&self, caller: Caller) -> Option<Duration> {
-        let seen = self.last_seen.get(&caller.client)?;
-        Some(caller.sent_after.max(seen.at) + seen.holds_for)
+        self.last_seen.get(&caller.client).map(|seen| match *seen {
+            Sighting::At(at) => at,
+            Sighting::AtEachRequest => caller.sent_after,
+        })
     }
 
     pub(super) fn may_have_gone_by(&self, caller: Caller, time: Duration) -> bool {
@@ -211,11 +212,20 @@ mod tests {
 
     #[test]
     fn a_write_that_the_link_brought_after_a_pause_in_mid_turn_is_newer() {
-        let mut unseen = seen_at(0);
+        let mut unseen = seen_at(110);
         unseen.placed(at(101), None, 5..6, &Vetting::default());
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::None);
         unseen.link_read(at(101), at(300));
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::Any);
+    }
+
+    #[test]
+    fn a_tcp_write_gives_way_to_all_that_began_since_its_client_was_seen() {
+        for (arrived, rivals) in [(49, Rivals::None), (51, Rivals::Any), (101, Rivals::Any)] {
+            let mut unseen = seen_at(50);
+            unseen.placed(at(arrived), Some(2), 5..6, &Vetting::default());
+            assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), rivals);
+        }
     }
 
     #[test]
@@ -230,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_write_that_was_held_up_is_as_old_as_its_arrival() {
-        let mut unseen = seen_at(0);
+        let mut unseen = seen_at(110);
         unseen.leader_wrote(at(400), 9..10);
         for (arrived, rivals) in [(105, Rivals::None), (115, Rivals::Any)] {
             let held_up = Vetting { arrived_by: Some(at(arrived)), ..Vetting::default() };

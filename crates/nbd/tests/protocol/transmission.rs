@@ -192,8 +192,8 @@ fn a_reply_that_was_begun_early_is_whole_whatever_it_answers() {
         assert!(client.server.begin_reply_early());
         assert_eq!(client.received(), expected[0][..1]);
         client.server.reply_done(first);
-        let outcomes = [(); 5].map(|()| client.server.begin_reply_early());
-        assert_eq!(outcomes, [true, true, true, true, false]);
+        let outcomes = [(); 6].map(|()| client.server.begin_reply_early());
+        assert_eq!(outcomes, [true, true, true, true, true, false]);
         client.server.reply_error(second, Errno::Io);
         client.server.reply_done(third);
         assert_eq!(client.received(), expected.concat()[1..]);
