@@ -72,6 +72,7 @@ fn hello() -> Hello {
             released_versions: vec![(CopyId(62), tip(63))],
         },
         unanswered: None,
+        spared: None,
         reuse: ReusePart {
             trails: vec![trail()],
             unsent_since: Some(generation(50).id),

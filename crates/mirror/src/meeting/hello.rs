@@ -12,6 +12,7 @@ use super::machine::MachinePart;
 use super::memo::MemoPart;
 use super::retries::RetriesPart;
 use super::reuse::ReusePart;
+use super::spared::SparedPart;
 use super::unanswered::UnansweredPart;
 use super::volume::VolumePart;
 use crate::hold::Hold;
@@ -41,6 +42,8 @@ pub(crate) struct Hello {
     pub(super) reuse: ReusePart,
     #[n(9)]
     pub(super) unanswered: Option<UnansweredPart>,
+    #[n(10)]
+    pub(super) spared: Option<SparedPart>,
 }
 
 impl Hello {
@@ -62,6 +65,7 @@ impl Hello {
             retries: RetriesPart::new(versions),
             copies: CopiesPart::new(versions),
             unanswered: UnansweredPart::new(versions),
+            spared: SparedPart::new(versions),
         }
     }
 

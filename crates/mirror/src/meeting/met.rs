@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinvol_history::{GenerationId, Tip, WriteNumber};
+use twinvol_store::BlockSet;
 
 use super::hello::Hello;
 use crate::api::{CopyId, LinkLoss, Rule};
@@ -81,6 +82,11 @@ impl Met {
     /// See [`Versions::base_of_replicas_marks`].
     pub(crate) fn base_of_peers_replica(&self) -> Option<&Tip> {
         self.hello.volume.replicas_base.as_ref()
+    }
+
+    /// See [`Versions::spared_since_level`].
+    pub(crate) fn spared_by_peer(&self, versions: &Versions) -> Option<BlockSet> {
+        self.hello.spared.as_ref().map(|it| it.blocks(versions))
     }
 
     /// Names the very files that hold the peer's store.

@@ -20,6 +20,7 @@ mod met;
 mod retries;
 mod reuse;
 mod settling;
+mod spared;
 mod standing;
 mod steps;
 mod unanswered;

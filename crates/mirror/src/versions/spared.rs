@@ -17,6 +17,15 @@ use crate::durability::Logged;
 /// Beyond these, one range stands for all. An unanswered write in a gap then gives way too, as any may.
 const MOST_RANGES: usize = 64;
 
+fn coarse_union(one: &BlockSet, other: &BlockSet) -> BlockSet {
+    let mut both = one.clone();
+    both.union_with(other);
+    match both.first().zip(both.last()) {
+        Some((first, last)) if both.ranges().nth(MOST_RANGES).is_some() => (first..last + 1).into(),
+        _ => both,
+    }
+}
+
 impl Versions {
     /// The writes in doubt that may yet put data into the peer's volume. A longer one is a trim.
     pub(crate) fn unanswered(&self) -> impl Iterator<Item = &Doubt> {
@@ -33,18 +42,25 @@ impl Versions {
 
     /// A discard is being made alone, and leaves these blocks unmarked.
     pub(crate) fn note_spared(&mut self, blocks: BlockSet) {
-        let mut spared = self.spared();
+        self.spared_since_level = coarse_union(&self.spared_since_level, &blocks);
+        let spared = self.spared();
         let new = blocks.without(&spared);
-        if new.is_empty() {
-            return;
+        if !new.is_empty() {
+            let ranges = Vec::from_iter(coarse_union(&spared, &new).ranges());
+            notes::save(&mut self.store, SPARED, &ranges);
         }
-        spared.union_with(&new);
-        if spared.ranges().nth(MOST_RANGES).is_some()
-            && let Some((first, last)) = spared.first().zip(spared.last())
-        {
-            spared = (first..last + 1).into();
+    }
+
+    /// Where the peer's late writes must give way although no mark says so. It outlasts a meeting, since
+    /// the peer may not have heard that one's hello.
+    pub(crate) fn spared_since_level(&self) -> BlockSet {
+        coarse_union(&self.spared_since_level, &self.spared())
+    }
+
+    pub(crate) fn forget_spared_since_level(&mut self) {
+        if !self.spared_since_level.is_empty() {
+            self.spared_since_level = BlockSet::new();
         }
-        notes::save(&mut self.store, SPARED, &Vec::from_iter(spared.ranges()));
     }
 
     /// Due before any write is mirrored, since that one is newer than the discards.
@@ -59,6 +75,7 @@ impl Versions {
     pub(crate) fn outrank_unanswered(&mut self, blocks: BlockSet) -> Option<WriteNumber> {
         let outranked = self.spared().intersection(&blocks);
         self.peers_unanswered = blocks;
+        self.spared_since_level = self.spared_since_level();
         self.forget_spared();
         if self.is_suspect() || self.ledger.empty {
             return None;

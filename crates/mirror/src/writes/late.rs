@@ -58,14 +58,13 @@ pub(super) struct Late {
 
 impl Late {
     /// A session begins. `changed` is what this node wrote alone, if it leads.
-    pub(super) fn begin(&mut self, now: Duration, woke_at: Duration, changed: Option<&BlockSet>) {
-        if changed.is_none_or(BlockSet::is_empty) {
+    pub(super) fn begin(&mut self, now: Duration, woke_at: Duration, changed: Option<BlockSet>) {
+        if changed.as_ref().is_none_or(BlockSet::is_empty) {
             self.for_peer = BlockSet::new();
         }
         self.began_at = now;
         self.contests_all = changed.is_none();
-        self.contested =
-            changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
+        self.contested = changed.map(|it| (it.without(&self.for_peer), now + CONTESTED_FOR));
         (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), FeedPlace::START);
     }
 
@@ -182,7 +181,7 @@ mod tests {
     #[test]
     fn a_leader_that_wrote_nothing_alone_takes_a_late_write_however_long_that_lasts() {
         let mut late = Late::default();
-        late.begin(Duration::ZERO, Duration::ZERO, Some(&BlockSet::new()));
+        late.begin(Duration::ZERO, Duration::ZERO, Some(BlockSet::new()));
         late.expire(2 * CONTESTED_FOR, |_| false);
         let write = Forwarded { is_late: true, seen: None, is_trial: false };
         assert!(matches!(late.judge_forwarded(write, 0..1), Judgement::Apply));

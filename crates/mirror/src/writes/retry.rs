@@ -57,11 +57,14 @@ impl Writes {
     ) {
         let leads = matches!(met.verdict, Verdict::Lead(_));
         self.late.recall(versions);
-        self.late.begin(
-            now,
-            woke_at,
-            (leads && !versions.is_promoted()).then(|| versions.changed()),
-        );
+        let mut changed = (leads && !versions.is_promoted()).then(|| versions.changed().clone());
+        changed.iter_mut().for_each(|it| it.union_with(&versions.spared_since_level()));
+        self.late.begin(now, woke_at, changed);
+        if let (Verdict::Lead(_) | Verdict::Follow(_), Some(spared)) =
+            (met.verdict, met.spared_by_peer(versions))
+        {
+            self.late.switching(now, &spared);
+        }
         if matches!(met.verdict, Verdict::Follow(_)) {
             self.unseen.lost_track(now);
         }

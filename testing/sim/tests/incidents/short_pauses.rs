@@ -42,6 +42,23 @@ fn a_write_gives_way_however_soon_the_only_writer_has_left_its_paused_node() {
 }
 
 #[test]
+fn a_write_that_sat_through_a_pause_gives_way_to_a_discard_of_its_hole() {
+    for (side, sells) in Side::BOTH.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut pair = Pair::level(1);
+        pair.pause(side, true);
+        let older = pair.begin_write(side, 1);
+        pair.run_for(millis(3000));
+        let cells = pair.layout().block(1);
+        let discard = pair.start_discard(side.peer(), cells);
+        pair.wait_for(discard).unwrap();
+        sells.then(|| pair.write(side.peer(), 2));
+        let zeros = pair.read(side.peer(), 1);
+        pair.pause(side, false);
+        gives_way(&mut pair, older, zeros);
+    }
+}
+
+#[test]
 fn a_write_that_a_hung_memo_held_up_gives_way() {
     for (mut pair, side) in sellers(shared) {
         pair.hang_memo(side.peer(), true);
