@@ -17,7 +17,7 @@ In their tests, the write that made the volume exclusive was also the one that c
 
 ## Fix
 
-The hold saves `has_rivals`. The first write then fences every holder that is not known to be of its program, connected or not. Several holders that 0.2.0 has saved are compared too, if they are connected.
+The hold saves `has_rivals`. The first write then fences every holder that is not known to be of its program, connected or not. Several holders that 0.2.0 has saved are compared too, if they are connected. [T83](T83-two-holders-after-an-upgrade.md) has since replaced that flag.
 
 ## What else was tried
 

@@ -183,3 +183,36 @@ fn of_two_programs_that_were_open_before_only_one_writes_after_a_restart() {
     assert!(first.write(100, 2));
     second.assert_fenced(&pair.a, 1);
 }
+
+/// A client holds the volume, is fenced, does `disguise`, and asks again.
+fn assert_stays_fenced(node: &Node, disguise: &str) {
+    let script = format!(
+        "import nbd, os, subprocess, sys
+first, second = nbd.NBD(), nbd.NBD()
+first.connect_uri(sys.argv[1])
+first.pwrite(b'sale', 0)
+subprocess.run([sys.argv[2], 'hold', sys.argv[3], '--release', '--yes'], check=True)
+{disguise}
+second.connect_uri(sys.argv[1])"
+    );
+    let mut python = node.command("/usr/bin/python3");
+    python.args(["-c", &script, &node.uri().to_string(), env!("CARGO_BIN_EXE_twinvol")]);
+    run(python.arg(&node.settings.dir)).refused();
+    twinvol_rig::wait_until("it is refused", || node.log().contains("client is fenced"));
+}
+
+#[test]
+fn a_worker_that_a_fenced_program_forks_is_fenced_too() {
+    let fork = "if os.fork(): sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))";
+    assert_stays_fenced(&exclusive().start().a, fork);
+}
+
+#[test]
+fn a_fenced_client_that_is_known_by_its_user_stays_fenced_when_it_drops_root() {
+    let pair = exclusive().nbd_over_tcp().start();
+    pair.a.stop();
+    let node = started_by(&pair.a, "unshare --pid --fork --mount-proc --kill-child");
+    node.start();
+    node.wait_for("connected");
+    assert_stays_fenced(&node, "os.setuid(65534)");
+}

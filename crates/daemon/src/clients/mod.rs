@@ -301,6 +301,7 @@ impl Clients {
                 node.handle(now, Event::OpeningNow(client.serial));
                 continue;
             }
+            node.find_programs(|key| self.names.run_of(key));
             let who = client.who.clone().expect("it was named").into();
             let (client, writable) = (client.serial, client.is_writable);
             node.handle(now, Event::Opening { client, who, writable });

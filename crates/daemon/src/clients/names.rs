@@ -95,6 +95,14 @@ impl Names {
         Ok(None)
     }
 
+    /// Of a client that has no connection.
+    pub(super) fn run_of(&self, key: &str) -> String {
+        let process = parse_process_key(key).and_then(|(_, pid, started)| {
+            Process::with(pid.as_raw_pid().cast_unsigned()).filter(|it| Some(it.started) == started)
+        });
+        process.and_then(|it| self.machine.forkers(&it).pop()).unwrap_or_else(|| key.to_owned())
+    }
+
     pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
         self.found.try_recv().ok()
     }
@@ -120,8 +128,15 @@ fn without_process(
     manner: Manner,
 ) -> Client {
     let run = format!("{key} {place:?} {manner:?}");
-    let program = Some(Program { run, likeness: Likeness::Alike(manner) });
+    let program = Some(Program::new(run, Likeness::Alike(manner)));
     Client { key, is_process: false, is_local, name, program }
+}
+
+/// The same, for one on this machine of which only the user shows. `prefix` begins its key.
+fn by_user(prefix: &str, uid: u32, name: String, place: impl Debug, manner: Manner) -> Client {
+    let mut client = without_process((format!("{prefix}uid {uid}"), name), true, place, manner);
+    client.program.iter_mut().for_each(|it| it.key_as_root = Some(format!("{prefix}uid 0")));
+    client
 }
 
 /// It says all that is needed to find the process again, after a restart of the daemon too.
@@ -161,12 +176,16 @@ impl Machine {
         self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
     }
 
+    fn forkers(&self, process: &Process) -> Vec<String> {
+        process.forkers().map(|it| process_key(&self.boot_id, it.pid, Some(it.started))).collect()
+    }
+
     fn process(&self, pid: u32, process: Option<Process>, uid: u32, manner: Manner) -> Client {
         let command = process.as_ref().map_or("a process", |it| &it.command);
         let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
         let by_command = process.as_ref().and_then(|it| nbd_client_key(&self.boot_id, it));
-        let founder = process.as_ref().map(Process::founder);
-        let program = founder.map(|it| process_key(&self.boot_id, it.pid, Some(it.started)));
+        let forkers = process.as_ref().map_or(Vec::new(), |it| self.forkers(it));
+        let run = forkers.last().cloned().unwrap_or_else(by_pid);
         let likeness = match by_command.as_ref().zip(process.as_ref()) {
             // Only the child that it has forked, or the very same process, connects again.
             Some((key, own)) if !own.is_fork => {
@@ -177,7 +196,7 @@ impl Machine {
             _ => Likeness::Same,
         };
         Client {
-            program: Some(Program { run: program.unwrap_or_else(by_pid), likeness }),
+            program: Some(Program { forkers, ..Program::new(run, likeness) }),
             key: by_command.unwrap_or_else(by_pid),
             is_process: true,
             is_local: true,
@@ -191,7 +210,7 @@ impl Machine {
             return self.process(pid, None, uid, manner);
         }
         let name = format!("a hidden process ({})", self.user(uid));
-        without_process((format!("uid {uid}"), name), true, pid, manner)
+        by_user("", uid, name, pid, manner)
     }
 
     /// Of a process outside this one's namespace, nothing shows when it has ended, or whom it has forked.
@@ -205,7 +224,7 @@ impl Machine {
             });
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        let mut client = without_process((format!("uid {uid}"), name), true, gid, manner);
+        let mut client = by_user("", uid, name, gid, manner);
         if let Some((program, number)) =
             client.program.as_mut().zip(UnixPeer::serial_number(socket))
         {
@@ -223,9 +242,9 @@ impl Machine {
                 self.process(*last_pid.insert(owner.pid), Some(owner), end.uid, manner),
             );
         }
-        let key = format!("{} uid {}", address.key, end.uid);
+        let prefix = format!("{} ", address.key);
         let name = format!("{} ({})", address.name, self.user(end.uid));
-        (connection, without_process((key, name), true, end.control_group, manner))
+        (connection, by_user(&prefix, end.uid, name, end.control_group, manner))
     }
 }
 

@@ -44,14 +44,14 @@ impl Process {
         (!line.is_empty()).then_some((uid, line))
     }
 
-    /// The process that started the program which this one runs, and forked it as a worker. One that
-    /// has outlived that has been adopted by another program, and stands for itself.
-    pub fn founder(&self) -> Process {
+    /// Those that forked this one as a worker, up to the one that started its program. A worker that
+    /// has outlived its parent has been adopted by another program, and has none.
+    pub fn forkers(&self) -> impl Iterator<Item = Process> {
         let forker = |child: &Process| {
             let parent = child.is_fork.then(|| Process::with(child.parent))??;
             (parent.command == child.command).then_some(parent)
         };
-        std::iter::successors(Some(self.clone()), forker).last().expect("it begins with one")
+        std::iter::successors(forker(self), forker)
     }
 
     fn read(pid: u32) -> io::Result<Process> {

@@ -10,7 +10,7 @@
 //! remembered, in the memo. It is *fenced* once its cache is stale, which `cache` decides, and never
 //! opens again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use super::cache::{Cache, Disk, Served};
 use super::layout::{TELLING_BLOCKS, recognise};
 use crate::api::{
     Access, Act, Asker, Client, ClientId, ClientInfo, Denial, Effect, Likeness, Manner, Notice,
-    RequestError, ShownClients, plain,
+    Program, RequestError, ShownClients, plain,
 };
 use crate::change::Change;
 use crate::out::Out;
@@ -74,12 +74,10 @@ pub(crate) struct Saved {
     opened_on_peer: Tip,
     /// By key, for the latest holders whose keys others may have too.
     manners: Vec<(String, Manner)>,
-    /// Several programs had the volume open as it turned exclusive, and none has written since.
-    has_rivals: bool,
 }
 
 impl crate::versions::Grown for Saved {
-    const ADDED: usize = 3;
+    const ADDED: usize = 2;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,8 +153,7 @@ impl Hold {
         }
         let holders = saved.clients.iter().filter(|it| it.role == Role::Holder).count();
         let mut hold = Hold {
-            // An earlier release did not save whether they are rivals.
-            may_have_rivals: saved.has_rivals || holders > 1,
+            may_have_rivals: holders > 1,
             saved,
             setting: config.own_access(),
             connections: BTreeMap::new(),
@@ -330,8 +327,6 @@ impl Hold {
             return self.saved.clients.iter_mut().for_each(|known| known.role = Role::Gone);
         }
         let writers = self.connections.iter().filter(|(_, it)| it.may_write());
-        let runs = BTreeSet::from_iter(writers.clone().map(|(_, it)| it.client.run()));
-        self.saved.has_rivals |= self.may_have_rivals && runs.len() > 1;
         for id in Vec::from_iter(writers.map(|(&id, _)| id)) {
             self.enrol(id);
         }
@@ -456,6 +451,14 @@ impl Hold {
         absent.map(|client| client.key.clone()).collect()
     }
 
+    /// See [`crate::Node::find_programs`].
+    pub(crate) fn find_programs(&mut self, run_of: impl Fn(&str) -> String) {
+        for Known { client, .. } in &mut self.saved.clients {
+            let found = || Program::new(run_of(&client.key), Likeness::Same);
+            client.program.get_or_insert_with(found);
+        }
+    }
+
     fn admitted(&self) -> impl Iterator<Item = &Connection> {
         self.connections.values().filter(|it| it.stage != Stage::Undecided)
     }
@@ -525,13 +528,28 @@ impl Hold {
         let may_join = self.is_exclusive() && (client.is_process || !is_pinned);
         if !writable {
             Some(Ok(()))
-        } else if self.fenced().any(|it| client.has_key(&it.key)) {
+        } else if self.fenced().any(|it| self.may_have_cache_of(client, it)) {
             Some(Err(Denial::Fenced))
         } else if let Some(holder) = self.holder_against(now, client) {
             Some(Err(Denial::InUse { client: holder.name.clone() }))
         } else {
             (may_join && self.is_connected(&client.key)).then_some(Ok(()))
         }
+    }
+
+    fn may_have_cache_of(&self, client: &Client, other: &Client) -> bool {
+        let is_heir = |it: &Program| {
+            let is_unlike = |(key, its): &(String, Manner)| {
+                *key == other.key && client.manner().is_some_and(|it| it != *its)
+            };
+            let as_root = |key: &String| Client { key: key.clone(), ..client.clone() };
+            client.is_kin_of(other)
+                || (it.key_as_root.as_ref().is_some_and(|key| as_root(key).has_key(&other.key))
+                    && !self.saved.manners.iter().any(is_unlike))
+        };
+        // One that has been let in since has a cache of its own.
+        let is_known = || self.saved.clients.iter().any(|it| it.client.key == client.key);
+        client.has_key(&other.key) || (client.program.as_ref().is_some_and(is_heir) && !is_known())
     }
 
     /// One of the holders, unless this client is one of them, or of their program. A holder that is
@@ -877,7 +895,12 @@ impl Hold {
         }
         let has_ousted =
             std::mem::take(&mut self.may_have_rivals) && self.oust_rivals(versions, writer);
-        let is_news = self.reassign(has_made_way, Role::Fenced) > 0;
+        let (writer, mut is_news) = (&self.connections[&writer].client, false);
+        for known in self.saved.clients.iter_mut().filter(|it| has_made_way(it)) {
+            // A fence would cover the writer's own program.
+            let role = if writer.is_kin_of(&known.client) { Role::Gone } else { Role::Fenced };
+            is_news |= std::mem::replace(&mut known.role, role) != role;
+        }
         if is_news {
             self.save(versions);
         }
@@ -898,14 +921,9 @@ impl Hold {
             self.note_manner(&keeper);
             self.save_quietly(versions);
         }
-        let has_rivals = std::mem::take(&mut self.saved.has_rivals);
-        if has_rivals {
-            self.save_quietly(versions);
-        }
-        // After a restart, nothing shows whose a holder is until it is back.
         let absent = || {
             let holders = self.with_role(Role::Holder).map(|it| &it.client);
-            holders.filter(|it| has_rivals && !self.is_connected(&it.key))
+            holders.filter(|it| it.run().is_some() && !self.is_connected(&it.key))
         };
         let writers = || {
             self.connections
@@ -1054,7 +1072,6 @@ mod golden {
             },
             opened_on_peer: Tip::default(),
             manners: Vec::new(),
-            has_rivals: false,
         };
         crate::golden::assert_unchanged("hold-4.hex", [crate::versions::as_oldest(&saved)]);
     }

@@ -43,7 +43,7 @@ impl World {
         };
         let run = if self.setup.has_rivals { key.clone() } else { side.to_string() };
         let likeness = if is_process { Likeness::Same } else { Likeness::Alike(Manner(0)) };
-        let program = Some(Program { run, likeness });
+        let program = Some(Program::new(run, likeness));
         Client { name: key.clone(), key, is_process, is_local: is_process, program }
     }
 

@@ -78,7 +78,10 @@ impl World {
         let is_blind = !disk.struck.is_empty() && matches!(bad_reads, BadReads::InLog(_));
         let struck = disk.struck;
         match opened {
-            Ok(node) => {
+            Ok(mut node) => {
+                if self.setup.has_rivals {
+                    node.find_programs(str::to_owned);
+                }
                 machine.wake = Some(self.now);
                 (machine.unwritten, machine.dropped) = Default::default();
                 self.trace(format_args!("{side} starts"));
