@@ -31,3 +31,5 @@ From reading the core:
 - Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.
 - An open bug's script with `RACE=1` cannot fail the tests, even if it no longer sets its case up.
+- With `--holds`, seed 17000778001137 closes a connection without need, and 17000778000242 fails a request. Neither was traced.
+- From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.

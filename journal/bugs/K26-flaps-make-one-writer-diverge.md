@@ -26,4 +26,4 @@ None is known.
 ## What is left
 
 Writes in flight count as written once there is no place for them: with 640 copies of such writes, or for a guest, with 2,048 writes in doubt. Any of them may be a sale that a rollback has hidden, so none may be dropped, and a larger bound only moves the edge.
-`sales_go_on_past_the_limits_on_such_copies` shows the first. Health warns from 384 copies on.
+`one_writer_does_not_diverge_however_many_such_copies_there_are` is expected to fail. Health warns from 384 copies on.

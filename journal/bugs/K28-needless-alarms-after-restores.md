@@ -13,7 +13,7 @@ The follower knows which generation it has made again, and now leaves those writ
 ## After two restores: open
 
 The pair has become level with the leader's form of a write, and then a backup with the lone form is put back. The rule above does not help: 21 of the 64 seeds of `a-false-divergence-after-two-restores` fail with or without it.
-Each form is now in a watermark, so whichever node gave way would report a loss. The history would have to say that two numbers are one write. That was not built. Both versions are kept.
+`experiments/made-again-is-not-written.patch` lets the leader say that it has not written. It then follows, and the nodes meet again and again without a switch, since its form is no longer in doubt. The history would have to say that two numbers are one write. That was not built. Both versions are kept.
 
 ## K31: no bug
 

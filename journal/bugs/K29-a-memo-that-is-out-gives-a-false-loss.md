@@ -26,4 +26,5 @@ Each save is hashed once more. The store has a note that 0.2.0 ignores.
 ## What is left
 
 A failing disk may keep some save from the middle of its outage, which no bounded record can name. R9 has that argument, and the false reports that follow from a restored memo.
+`a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss` is expected to fail.
 Two stalls and a kill ([N179](N179-a-stall-within-the-stamp.md)), or a `chown` of the memo and its stamp after a crash, are forms of [K30](K30-a-chown-after-a-crash.md).

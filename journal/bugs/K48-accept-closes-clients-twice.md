@@ -17,7 +17,7 @@ The read of the copy now fails like that of any block which has not arrived.
 
 ## Tests
 
-Eight stories have lost their `known` line, among them `a-guest-is-closed-twice-after-a-failed-disk`, `a-disk-breaks-after-an-accept` and `a-copy-is-not-found-after-a-restore`. Each failed with 2 to 62 of its 64 seeds, and now fails with none.
+Nine stories have lost their `known` line, among them `a-guest-is-closed-twice-after-a-failed-disk`, `a-disk-breaks-after-an-accept` and `a-copy-is-not-found-after-a-restore`. Each failed with 2 to 62 of its 64 seeds, and now fails with none.
 
 ## Cost
 
@@ -25,4 +25,5 @@ None is known.
 
 ## What is left
 
-After a restart, the memo names a generation that the disk has never heard of. Nothing then shows that the write in doubt is no sale of a backup, so clients are still closed twice: `a-client-is-closed-after-a-failed-disk-and-an-accept` and `a-guests-connection-is-closed-without-need`. The memo would have to keep that generation's parents, in a new format.
+After a restart, the memo names a generation that the disk has never heard of. Nothing then shows that the write in doubt is no sale of a backup, so clients are still closed twice: `a-client-is-closed-after-a-failed-disk-and-an-accept`.
+`experiments/lower-an-accepted-watermark.patch` takes the write out at the next meeting. The story then fails with 1 of 64 seeds, not 34. It was left out, since a hello has given the old watermark by then. The memo would have to keep that generation's parents, in a new format.

@@ -241,7 +241,7 @@ impl dyn Keeper {
     }
 
     /// An operator accepts the volume in place of one that had the watermark. It has these writes `in_doubt`,
-    /// each with whether this process has seen it stay unanswered.
+    /// each with whether it is known to have stayed unanswered.
     pub fn replace_watermark(&mut self, in_doubt: Vec<(WriteNumber, bool)>) {
         let sent = std::mem::take(&mut self.memo_mut().sent).union(self.unsure());
         self.memo_mut().replaced = (self.watermark().union(&sent), self.memo().peers_number);
@@ -250,7 +250,7 @@ impl dyn Keeper {
         let is_unknown =
             |write| self.history().surely_lacked(known, &Tip::from_iter([write])).is_some();
         let in_flight = in_doubt.into_iter().filter(|&(write, is_seen)| {
-            is_unknown(write) || (is_seen && !self.history().has(known, write))
+            is_unknown(write) || (is_seen && !self.history().has(self.latest_watermark(), write))
         });
         self.set_watermark(self.history().without(self.tip(), in_flight.map(|it| it.0)));
         assert!(!self.lacks_watermark(), "a volume that has been accepted is not outdated");

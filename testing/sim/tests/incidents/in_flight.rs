@@ -365,6 +365,24 @@ fn sales_go_on_past_the_limits_on_such_copies_and_health_warns_well_before() {
     pair.heal_until(State::Connected);
 }
 
+/// K26.
+#[test]
+#[should_panic(expected = "still waiting, at [Some(Diverged), Some(Diverged)]")]
+fn one_writer_does_not_diverge_however_many_such_copies_there_are() {
+    let mut setup = Setup::new(13, Layout::dense(32));
+    setup.config.doubt_copies = 16;
+    let mut pair = filled_with(setup);
+    for _ in 0..=20 {
+        crash_with_a_write_only_here(&mut pair, A, 1);
+        pair.write(B, 31);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.write(A, 1);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+    }
+}
+
 /// The write reaches the leader, and the answer is cut off. So its own node makes it again.
 #[test]
 fn a_plain_cut_closes_no_connection_that_has_read_a_write_which_the_peer_made_again() {

@@ -906,6 +906,23 @@ fn a_memo_that_failed_beside_a_full_disk_is_no_loss_once_that_has_caught_up() {
     }
 }
 
+/// K29.
+#[test]
+#[should_panic(expected = "B is outdated, but nobody replaced a disk")]
+fn a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss() {
+    let mut setup = twinvol_sim::Setup::new(5, twinvol_sim::Layout::dense(32));
+    setup.config.pins_in_list = 64;
+    let mut pair = crate::filled_with(setup);
+    pair.separate();
+    pair.hang_memos_syncs(B, true);
+    sell_on(&mut pair, 100);
+    pair.hang_memo(B, true);
+    sell_on(&mut pair, 4200);
+    pair.kill(B);
+    pair.start(B);
+    pair.run_for(millis(100));
+}
+
 fn restart_beside_hung_memo(pair: &mut Pair, side: Side) {
     pair.lose_power(side);
     pair.start(side);
