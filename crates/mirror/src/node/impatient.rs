@@ -89,7 +89,7 @@ impl Node {
         self.lease = Lease::default();
         let loss = if cause == Hindrance::Cut { LinkLoss::Silent } else { LinkLoss::Stuck };
         self.lose_link_to(loss, Some(cause));
-        self.timers.grace_until = now;
+        (self.timers.grace_until, self.timers.gave_up_at) = (now, Some(now));
         true
     }
 
