@@ -13,7 +13,7 @@ Each start succeeded, and the count of restarts began afresh. For the 30 s until
 
 ## Fix
 
-The runner reports a unit that waits for its restart at two looks, or has crashed three times with no calm of 30 s. Both nodes then raise `NOT_SERVING`. The count outlasts a restart of the service. Failing each retry at its first crash was not chosen: health would still be OK for a moment at each, which resets a monitor's timer.
+The runner reports a unit that waits for its restart at two looks, or has crashed three times with no calm of 30 s. Both nodes then raise `NOT_SERVING`. The count outlasts a restart of the service, even a slow one, which the first draft missed. Failing each retry at its first crash was not chosen: health would still be OK for a moment at each, which resets a monitor's timer.
 
 ## Test
 

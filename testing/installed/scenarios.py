@@ -6,7 +6,7 @@ import time
 from signal import SIGCONT, SIGSTOP
 
 from depot import DATABASE, SET
-from guests import NETWORKS, cut, until
+from guests import NETWORKS, cut, host, until
 from till import ADDRESS, Till
 
 SCENARIOS = {}
@@ -43,6 +43,10 @@ def reunite(depot, winner):
     depot.await_state("connected")
     for copy in depot.status(loser)["copies"]:
         loser.run(f"twinvol release depot {copy['id']} --yes")
+    reopen_till(depot)
+
+
+def reopen_till(depot):
     earlier, depot.till = depot.till, Till()
     depot.till.sales[:0] = earlier.sales
 
@@ -546,6 +550,25 @@ def unreachable(depot, seller, standby):
     seller.run("ip link set eth2 up")
     await_alarm(False)
     assert depot.audited(seller, "start") == starts
+
+
+@scenario
+def stranger(depot, seller, standby):
+    """In a cut, the standby tells the seller from another machine at the address."""
+    cut("fibre")
+    time.sleep(35)
+    assert "NOT_SERVING" not in depot.alarms(standby)
+    depot.till.close()
+    cut("fibre", False)
+    depot.await_state("connected")
+    host(f"ip address add {ADDRESS}/24 dev tills")
+    seller.pull_plug()
+    until("it says so", lambda: "not heard to serve" in depot.status(standby)["service"]["reason"])
+    assert "NOT_SERVING" in depot.alarms(standby)
+    host(f"ip address del {ADDRESS}/24 dev tills")
+    reopen_till(depot)
+    seller.power_on()
+    seller.await_boot()
 
 
 @scenario

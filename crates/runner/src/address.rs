@@ -25,7 +25,7 @@ use neli::utils::Groups;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use socket2::{Domain, Socket, Type};
-use twinvol_service::runner::Probe;
+use twinvol_service::runner::{Probe, SELLERS_PROBE_INTERVAL};
 
 /// A probe asks this many times, and waits this long for each answer.
 const QUESTIONS: u32 = 3;
@@ -52,10 +52,15 @@ pub(crate) struct Silence(Instant);
 pub(crate) struct Rival {
     socket: Socket,
     ip: Ipv4Addr,
-    pub(crate) seniority: Option<Duration>,
+    heard: Option<(Duration, Instant)>,
 }
 
 impl Rival {
+    pub(crate) fn seniority(&self) -> Option<Duration> {
+        let (seniority, at) = self.heard?;
+        (at.elapsed() < SELLERS_PROBE_INTERVAL).then_some(seniority)
+    }
+
     /// Does not wait.
     pub(crate) fn listen(&mut self) {
         let (began, mut frame) = (Instant::now(), [0; 64]);
@@ -63,7 +68,7 @@ impl Rival {
             && let Ok(bytes) = self.socket.read(&mut frame)
         {
             let told = seniority_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
-            self.seniority = told.or(self.seniority);
+            self.heard = told.map(|it| (it, began)).or(self.heard);
         }
     }
 }
@@ -149,7 +154,7 @@ impl Address {
     pub(crate) fn rival(self) -> Result<Rival> {
         let (socket, _) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
         socket.set_nonblocking(true)?;
-        Ok(Rival { socket, ip: self.ip, seniority: None })
+        Ok(Rival { socket, ip: self.ip, heard: None })
     }
 
     pub(crate) fn probe_telling(self, seniority: Option<Duration>) -> Probe {

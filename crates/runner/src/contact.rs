@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use twinvol_service::runner::{Brief, DAEMON_PATIENCE, Departure, Probe, Report, Stage, Task};
+use twinvol_service::runner::{
+    Brief, DAEMON_PATIENCE, Departure, Probe, Report, SELLERS_PROBE_INTERVAL, Stage, Task,
+};
 
 use crate::address::Rival;
 use crate::settings::Settings;
@@ -17,8 +19,6 @@ use crate::{growth, install};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// Of a seller, which asks whether another machine has its address too.
-const SELLERS_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A halt waits this long for a daemon that may only be restarting, to write out what is cached.
 const HALT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -28,7 +28,7 @@ struct Contact {
     taken: u64,
     hazard: Option<String>,
     probed: Option<(Probe, Instant)>,
-    /// While this node sells, and the address answers all the same.
+    /// While another machine answers at the address.
     rival: Option<Rival>,
     heard_at: Instant,
     /// What the device has been given, since it was last attached.
@@ -116,7 +116,8 @@ impl Contact {
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
             unheard: self.heard_at.elapsed(),
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
-            rivals_seniority: self.rival.as_ref().and_then(|it| it.seniority),
+            rivals_seniority: self.rival.as_ref().and_then(Rival::seniority),
+            tells_seniority: true,
             taken: self.taken,
             trouble: board.trouble.clone(),
             lapse: board.lapse.clone(),
@@ -149,7 +150,7 @@ impl Contact {
                 self.probed = Some((address.probe_telling(brief.seniority), Instant::now()))
             }
         }
-        let shared = address.filter(|_| sells && matches!(self.probed, Some((Probe::Answers, _))));
+        let shared = address.filter(|_| matches!(self.probed, Some((Probe::Answers, _))));
         self.rival = shared.and_then(|it| self.rival.take().or_else(|| it.rival().ok()));
         self.rival.iter_mut().for_each(Rival::listen);
     }

@@ -59,8 +59,8 @@ pub(crate) fn release(device: &str, point: &str, file_system: &str) -> Result<()
         if began.elapsed() >= RELEASE_LIMIT {
             let others = mounts_of(fs::metadata(device)?.rdev(), &[], |_| true);
             mount(device, point, file_system)?;
-            refuse(point, others?)?;
             check_unused(point, &[])?;
+            refuse(point, others?)?;
             bail!("{point} is in use by a mount that no process shows; end that first");
         }
         std::thread::sleep(Duration::from_millis(20));

@@ -204,11 +204,16 @@ struct Series {
 }
 
 impl Restarts {
-    /// The service has been started again. If that is a retry, its units have yet to show that they last.
+    /// After each start or stop, however long that took. The units have yet to show that they last.
     pub(crate) fn resume(&mut self, units: &[String], now: Instant) {
         self.counts.clear();
-        self.series.retain(|id, it| units.contains(id) && now < it.last + RESTARTS_LIMIT * 2);
+        self.series.retain(|id, _| units.contains(id));
         self.series.values_mut().for_each(|it| (it.first, it.last) = (now, now));
+    }
+
+    /// While the service does not run here. A retry comes sooner than this.
+    pub(crate) fn forget_old(&mut self) {
+        self.series.retain(|_, it| it.last.elapsed() < RESTARTS_LIMIT * 2);
     }
 
     /// Why the service does not count as serving, though it has not failed yet.

@@ -91,15 +91,13 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let mut board = self.board();
-            let runs = board.running.is_some() && board.kept.is_none();
-            if runs {
-                restarts.resume(&board.settings.plan.units, Instant::now());
-            }
+            restarts.resume(&board.settings.plan.units, Instant::now());
             board.lapse = restarts.lapse();
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
             if board.jobs == 0 {
+                let runs = board.running.is_some() && board.kept.is_none();
                 board.stage = if runs { Stage::Running } else { Stage::Idle };
                 (board.trouble, board.is_halting) = (trouble, false);
             }
@@ -234,7 +232,10 @@ impl Worker {
 
     fn look(&self, restarts: &mut Restarts) -> Result<()> {
         self.mind_kept();
-        let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
+        let Some(running) = self.running().filter(|_| !self.is_kept()) else {
+            restarts.forget_old();
+            return Ok(());
+        };
         let Running { settings, attachment, .. } = &*running;
         if attachment.detached_for().is_some() {
             return Ok(());

@@ -34,6 +34,8 @@ pub(crate) struct Note {
     pub(crate) served_apart: Option<Duration>,
     /// What a seller has found out about its address.
     pub(crate) probe: Probe,
+    /// Its runner is one that does, or it has none.
+    pub(crate) tells_seniority: bool,
     pub(crate) wish: Wish,
     /// It asks to start. No number is used twice.
     pub(crate) claim: Option<u64>,

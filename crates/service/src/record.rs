@@ -22,6 +22,9 @@ pub struct Record {
     pub(crate) is_behind: bool,
     /// It started unasked without its peer, and has not met that since.
     pub(crate) has_taken_over: bool,
+    /// The peer has 0.2.0's runner, so its answer at the address is like any other machine's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_old_peer: bool,
     /// How long the runner had served when this node was last back from so long an outage that the standby
     /// may have taken over.
     #[serde(skip_serializing_if = "Duration::is_zero")]

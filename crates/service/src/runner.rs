@@ -10,6 +10,8 @@ use crate::plan::Plan;
 /// A runner whose mount has waited this long for the daemon lets go of the address, so that the standby
 /// can take over. The mount goes on waiting.
 pub const DAEMON_PATIENCE: Duration = Duration::from_secs(90);
+/// A seller asks this often whether another machine has its address too.
+pub const SELLERS_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a kept device that has to go waits for the last user of its file system.
 pub const LAST_USER_LIMIT: Duration = Duration::from_secs(15);
 /// How long a runner that leaves keeps its daemon up for a level peer to start.
@@ -54,7 +56,9 @@ pub struct Report {
     /// Since the daemon last answered a report.
     pub unheard: Duration,
     pub probe: Probe,
-    /// The last [`Brief::seniority`] that was heard from another seller at the address.
+    /// 0.2.0's does not.
+    pub tells_seniority: bool,
+    /// The [`Brief::seniority`] that has just been heard from another seller at the address.
     pub rivals_seniority: Option<Duration>,
     /// The number of the last order that it took.
     pub taken: u64,

@@ -93,6 +93,9 @@ impl Service {
         if matches!(probe, Probe::Answers | Probe::NoNetwork) {
             absence.address_heard_at = now;
         }
+        if self.runner.as_ref().is_some_and(|it| it.rivals_seniority.is_some()) {
+            absence.peer_served_at = Some(now);
+        }
         absence.has_address_answered |= probe == Probe::Answers;
         // A fence that was followed by a sign of life has not held.
         absence.is_peer_fenced &=

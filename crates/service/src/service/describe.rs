@@ -7,7 +7,7 @@ use crate::note::{Note, Unfit};
 use crate::runner::{Probe, Stage};
 use crate::status::{Problem, State, Status};
 
-/// Without an address, a silent peer is taken to sell on for this long. So a flap raises no alarm.
+/// Unless its address is gone, a silent peer is taken to sell on for this long. So a flap raises no alarm.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(30);
 
 impl Service {
@@ -101,6 +101,10 @@ impl Service {
         self.state() == State::Serving || (self.peer_seems_to_serve() && self.lapse().is_none())
     }
 
+    pub(super) fn own_lapse(&self) -> Option<&str> {
+        self.runner.as_ref()?.lapse.as_deref().filter(|_| self.stage() == Stage::Running)
+    }
+
     fn lapse(&self) -> Option<String> {
         self.notes().find_map(|(node, note)| Some(format!("on {node}, {}", note.lapse.as_ref()?)))
     }
@@ -117,18 +121,18 @@ impl Service {
     fn peer_seems_to_serve(&self) -> bool {
         match self.probe() {
             _ if self.theirs.is_some() => self.peers_stage() == Stage::Running,
-            Probe::Answers => true,
+            Probe::Answers if self.record.has_old_peer => true,
             Probe::Silent => false,
-            Probe::Unasked | Probe::NoNetwork => {
-                self.absence.was_peer_serving && self.now < self.absence.since + BENEFIT_OF_DOUBT
+            Probe::Answers | Probe::Unasked | Probe::NoNetwork => {
+                self.absence.peer_served_at.is_some_and(|at| self.now < at + BENEFIT_OF_DOUBT)
             }
         }
     }
 
-    fn state(&self) -> State {
+    pub(super) fn state(&self) -> State {
         match self.stage() {
             Stage::Starting => State::Starting,
-            Stage::Running if !self.is_detached() && self.ours.lapse.is_none() => State::Serving,
+            Stage::Running if !self.is_detached() && self.own_lapse().is_none() => State::Serving,
             Stage::Stopping => State::Stopping,
             Stage::Idle if self.record.is_stopped() => State::Stopped,
             Stage::Idle if self.peer_seems_to_serve() || self.peers_stage().is_up() => {
@@ -195,6 +199,10 @@ impl Service {
                 format!("it keeps failing on {peer}; see `twinvol service status` there")
             }
             (Some(_), ..) => "the two nodes are about to start it".into(),
+            (_, Probe::Answers, _) if !self.peer_seems_to_serve() => format!(
+                "{peer} is out of reach, and the machine that has the address is not heard to serve; \
+                 look at {peer}, or find that machine with `arping -D`"
+            ),
             (_, Probe::Answers, _) => {
                 format!("{peer} is out of reach, but the address answers, so this node waits")
             }

@@ -22,6 +22,7 @@ impl Service {
     pub(super) fn learn_from_peer(&mut self) {
         let (stage, is_first) = (self.stage(), self.is_first());
         let (Some(theirs), record) = (&self.theirs, &mut self.record) else { return };
+        record.has_old_peer = theirs.plan.is_some() && !theirs.tells_seniority;
         record.wish = record.wish.max(theirs.wish);
         if record.is_stopped_apart {
             record.set_stopped(!theirs.stage.is_up() && theirs.other_holder.is_none());
@@ -92,7 +93,8 @@ impl Service {
         self.absence = Absence {
             since: self.now,
             is_witnessed: true,
-            was_peer_serving: theirs.stage == Stage::Running,
+            peer_served_at: (theirs.stage == Stage::Running && theirs.lapse.is_none())
+                .then_some(self.now),
             is_peer_restarting: theirs.is_restarting,
             was_handing_over: self.ours.consent.is_some(),
             ..Absence::default()

@@ -81,7 +81,8 @@ pub(super) struct Absence {
     /// Or when this node last could not have heard it.
     pub(super) address_heard_at: Duration,
     pub(super) has_address_answered: bool,
-    pub(super) was_peer_serving: bool,
+    /// When the peer was last known to serve.
+    pub(super) peer_served_at: Option<Duration>,
     pub(super) is_peer_restarting: bool,
     /// The link ended between this node's consent and the peer's start.
     pub(super) was_handing_over: bool,
@@ -223,7 +224,7 @@ impl Service {
         assert!(self.stage() == Stage::Idle, "the service starts only where it does not run");
         self.before_start = self.record.clone();
         self.record.note_own_tenure();
-        self.absence.was_peer_serving = false;
+        self.absence.peer_served_at = None;
         self.audit(ServiceStep::Start, self.request().map(|it| it.asker.clone()), reason);
         self.give(Task::Start);
     }

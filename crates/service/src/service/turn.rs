@@ -8,6 +8,7 @@ use super::state::{Absence, Failures, Service};
 use crate::note::{Note, Unfit, one_line};
 use crate::record::Record;
 use crate::runner::{Brief, Probe, Report, Stage, Task};
+use crate::status::State;
 
 /// A runner reconnects ten times a second.
 const RUNNER_GRACE: Duration = Duration::from_secs(2);
@@ -76,8 +77,11 @@ impl Service {
             *text = text.as_deref().map(one_line);
         }
         self.record.plan = Some(report.plan.clone());
-        if self.note_outage(now, report.unheard) || !report.stage.may_have_mount() {
+        if self.note_outage(now, report.unheard) {
             self.record.served_before_outage = report.served;
+        }
+        if !report.stage.may_have_mount() {
+            self.record.served_before_outage = Duration::ZERO;
         }
         let is_settled = matches!(report.stage, Stage::Idle | Stage::Running);
         // A runner that leaves takes no more orders.
@@ -166,7 +170,7 @@ impl Service {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
-            seniority: (self.stage() == Stage::Running).then(|| self.seniority()),
+            seniority: (self.state() == State::Serving).then(|| self.seniority()),
             is_handing_over: self.is_wanted() && can_follow,
             is_peer_catching_up: has_the_sales && !self.outlook.is_level,
         }
@@ -237,11 +241,8 @@ impl Service {
     fn update_note(&mut self) {
         let (stage, unfit) = (self.stage(), self.unfit());
         self.ours.probe = if stage == Stage::Running { self.probe() } else { Probe::Unasked };
-        self.ours.lapse = self
-            .runner
-            .as_ref()
-            .and_then(|it| it.lapse.clone())
-            .filter(|_| stage == Stage::Running);
+        self.ours.lapse = self.own_lapse().map(str::to_owned);
+        self.ours.tells_seniority = self.runner.as_ref().is_none_or(|it| it.tells_seniority);
         self.ours.is_kept = self.kept().is_some();
         let (ours, record) = (&mut self.ours, &self.record);
         (ours.stage, ours.unfit, ours.is_failing) = (stage, unfit, self.failures.are_many());

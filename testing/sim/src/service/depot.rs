@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{Access, Asker, Command, CommandId, Config, Notice};
-use twinvol_service::runner::{Brief, Departure, Probe, Stage, Task};
+use twinvol_service::runner::{Brief, Departure, Probe, SELLERS_PROBE_INTERVAL, Stage, Task};
 use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
 
 use super::judge::{Judge, Scene};
@@ -229,6 +229,7 @@ impl Depot {
                 self.decide(side);
             } else {
                 self.runners[side].report.probe = Probe::Unasked;
+                self.hear_rival(side);
             }
         }
     }
@@ -244,12 +245,27 @@ impl Depot {
         }
     }
 
+    /// A runner listens while the address answers, and a seller asks for that now and then.
+    fn hear_rival(&mut self, side: Side) {
+        let (now, rival) = (self.pair.now(), &self.rooms[side.peer()]);
+        let tells = !rival.is_paused && !self.ailments[side.peer()].hides_seniority;
+        let told =
+            rival.brief.seniority.filter(|_| tells && self.scene().hears_peers_address(side));
+        let runner = &mut self.runners[side];
+        if runner.report.probe != Probe::Answers {
+            (runner.report.rivals_seniority, runner.listened_at) = (None, now);
+        } else if now >= runner.listened_at + SELLERS_PROBE_INTERVAL {
+            (runner.report.rivals_seniority, runner.listened_at) = (told, now);
+        }
+    }
+
     /// One exchange between a runner and its daemon.
     fn decide(&mut self, side: Side) {
         let (now, room) = (self.pair.clock(side, self.pair.now()), &mut self.rooms[side]);
         let service = room.service.as_mut().expect("its daemon runs");
         let (runner, time) = (&mut self.runners[side], self.pair.now());
         runner.report.plan.clone_from(&self.plan);
+        runner.report.tells_seniority = !self.ailments[side].hides_seniority;
         runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
         service.hear_runner(now, Some(self.runners[side].report.clone()));
         if self.pair.hears_resting_peer(side) {
@@ -271,11 +287,7 @@ impl Depot {
         self.judge = judge;
 
         let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
-        let rival = &self.rooms[side.peer()];
-        let is_heard = probe == Probe::Answers && !self.tills_are_cut && !rival.is_paused;
-        let tells = !self.ailments[side.peer()].hides_seniority;
-        self.runners[side].report.rivals_seniority =
-            rival.brief.seniority.filter(|_| is_heard && tells);
+        self.hear_rival(side);
         let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
         let watches = brief.watches || runner.report.stage == Stage::Running;
         runner.report.probe = if watches && is_probing { probe } else { Probe::Unasked };

@@ -38,6 +38,7 @@ pub(super) struct Runner {
     next_sale: Duration,
     pub(super) attached_at: Duration,
     pub(super) heard_at: Duration,
+    pub(super) listened_at: Duration,
     pub(super) sales: u64,
 }
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{LosersClients, Resolution, State};
+use twinvol_mirror::{Data, LosersClients, Resolution, State};
 use twinvol_service::{Ask, Plan, Problem};
 
 use super::Depot;
+use super::runner::Ailments;
 use crate::{Coverage, Side};
 
 type Step = fn(&mut Depot, Side);
@@ -67,6 +68,25 @@ const LATER_FAULTS: &[(&str, Step)] = &[
     }),
 ];
 
+const COMBINED_FAULTS: &[(&str, Step)] = &[
+    ("unit crashes", |depot, side| depot.ailments[side].unit_crashes = true),
+    ("unit fails in a busy mount", |depot, side| {
+        let side = depot.sellers().pop().unwrap_or(side);
+        (depot.ailments[side].unit_fails, depot.ailments[side].mount_is_busy) = (true, true);
+    }),
+    ("outage in a cut", |depot, side| {
+        depot.pair.cut_link();
+        depot.tills_are_cut = depot.rng.bool();
+        depot.pause_daemon(side, true);
+        linger(depot, 50_000);
+        depot.pause_daemon(side, false);
+        linger(depot, 10_000);
+        depot.tills_are_cut = true;
+        linger(depot, 50_000);
+        depot.tills_are_cut = false;
+    }),
+];
+
 const REPAIRS: &[(&str, Step)] = &[
     ("heal", |depot, _| {
         depot.pair.heal_link();
@@ -98,6 +118,7 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
     // On a long link the two nodes' notes cross.
     depot.pair.set_link_latency(Duration::from_micros(if rng.bool() { 300 } else { 8000 }));
     let later = LATER_FAULTS.iter().filter(|_| seed >= super::SHIPPED);
+    let later = later.chain(COMBINED_FAULTS.iter().filter(|_| seed >= super::COMBINED));
     let faults = Vec::from_iter(FAULTS.iter().chain(later).filter(|_| rng.u8(..5) < 2));
     for _ in 0..rng.u8(10..40) {
         let fault = rng.choice(&faults).copied().filter(|_| rng.bool());
@@ -107,6 +128,9 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
         depot.pair.coverage.count("step", name);
         step(&mut depot, side);
         linger(&mut depot, rng.choice([0, 400, 4000, 12_000, 70_000]).unwrap_or_default());
+    }
+    if seed >= super::COMBINED {
+        check_beside_lasting_faults(&mut depot);
     }
     // Twice, since a fence that is under way still switches its victim off.
     for _ in 0..2 {
@@ -120,6 +144,25 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
 fn linger(depot: &mut Depot, most_millis: u64) {
     let time = Duration::from_millis(depot.rng.u64(..=most_millis));
     depot.run_until(time, |_| false);
+}
+
+/// Neither a failed disk nor a busy mount keeps a node with the newest data from selling.
+fn check_beside_lasting_faults(depot: &mut Depot) {
+    depot.pair.heal_link();
+    (depot.tills_are_cut, depot.has_stranger) = (false, false);
+    for side in Side::BOTH {
+        let mount_is_busy = depot.ailments[side].mount_is_busy;
+        depot.ailments[side] = Ailments { mount_is_busy, ..Ailments::default() };
+        depot.start(side);
+    }
+    depot.run_for(10);
+    depot.until(|depot| {
+        let should_sell = |side| {
+            depot.pair.node(side).is_some_and(|it| it.outlook().data == Data::Current)
+                && !depot.problems(side).contains(&Problem::Stopped)
+        };
+        depot.sellers().len() == 1 || !Side::BOTH.into_iter().any(should_sell)
+    });
 }
 
 /// One node sells without an operator, diverged or not. A resolve for either then ends in one seller too.

@@ -49,19 +49,35 @@ fn move_to_b(depot: &mut Depot) -> Result<(), Refusal> {
     depot.ask(B, Ask::Move("b".into()))
 }
 
-#[test]
-fn random_faults_break_no_promise_of_the_service() {
-    let report = runner::run(0..60, 4, |seed| service::run(seed, false));
+fn assert_schedules_pass(first: u64, seeds: u64) {
+    let report = runner::run(first..first + seeds, 4, |seed| service::run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --service"));
     assert!(failures.is_empty(), "{failures}");
 }
 
 #[test]
+fn random_faults_break_no_promise_of_the_service() {
+    assert_schedules_pass(0, 60);
+}
+
+#[test]
 fn nor_do_faults_of_disks_and_units_with_the_shipped_patience() {
-    let report =
-        runner::run(service::SHIPPED..service::SHIPPED + 200, 4, |seed| service::run(seed, false));
-    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --service"));
-    assert!(failures.is_empty(), "{failures}");
+    assert_schedules_pass(service::SHIPPED, 200);
+}
+
+#[test]
+fn nor_do_combined_and_lasting_faults() {
+    assert_schedules_pass(service::COMBINED, 200);
+}
+
+#[test]
+fn a_move_does_not_hide_a_crash_loop() {
+    service::run(service::COMBINED + 578, false);
+}
+
+#[test]
+fn a_start_right_after_a_stop_counts_all_of_its_time() {
+    service::run(1_000_011_002_746, false);
 }
 
 #[test]
@@ -697,4 +713,27 @@ fn a_crash_loop_is_critical_on_both_nodes() {
     depot.ailments[A].unit_crashes = true;
     depot.run_for(1);
     assert_eq!(Side::BOTH.map(|it| depot.problems(it)), [[Problem::NotServing]; 2]);
+}
+
+#[test]
+fn a_stranger_at_the_address_does_not_pass_for_a_dead_seller() {
+    let mut depot = depot();
+    depot.lose_power(A);
+    depot.has_stranger = true;
+    assert_nothing_starts(&mut depot, 40);
+    assert_eq!(depot.problems(B), [Problem::NotServing]);
+}
+
+#[test]
+fn a_standby_that_boots_in_a_cut_hears_that_its_peer_serves_whatever_its_release() {
+    for is_old in [false, true] {
+        let mut depot = depot();
+        depot.ailments[A].hides_seniority = is_old;
+        depot.run_for(1);
+        depot.pair.cut_link();
+        depot.lose_power(B);
+        depot.start(B);
+        depot.run_for(3);
+        assert!(!depot.run_until(Duration::from_secs(100), |it| !it.problems(B).is_empty()));
+    }
 }
