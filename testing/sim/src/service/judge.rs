@@ -24,6 +24,8 @@ const REATTACHING: Duration = Duration::from_secs(3);
 const FIRST_PROBE: Duration = Duration::from_secs(3);
 /// A kept device may hold up the other node for this long.
 const LAST_USER: Duration = Duration::from_secs(15);
+/// An operator may call off a start that has taken this long.
+const SLOW_START: Duration = Duration::from_secs(20);
 
 pub(super) struct Scene<'a> {
     pub(super) world: &'a World,
@@ -38,10 +40,6 @@ pub(super) struct Judge {
     sides: [Knowledge; 2],
     /// When either runner last had a mount.
     served_at: Duration,
-    /// When either last had all of the service running.
-    sold_at: Duration,
-    /// When an operator last waited for an answer.
-    asked_at: Duration,
     /// Both nodes have confirmed a stop, and nobody has asked for anything since.
     is_stopped: bool,
 }
@@ -53,6 +51,13 @@ struct Knowledge {
     linked_at: Option<Duration>,
     unlinked_at: Duration,
     address_heard_at: Duration,
+    /// When it last heard no other seller there.
+    unrivalled_at: Duration,
+    /// When all of the service last ran here, and when it did so with its device.
+    was_up_at: Duration,
+    sold_at: Duration,
+    /// When an operator last waited for the service to leave this node.
+    asked_away_at: Duration,
     mounted_at: Duration,
     unmounted_at: Duration,
     detached_at: Duration,
@@ -79,8 +84,11 @@ struct Knowledge {
 
 impl Scene<'_> {
     pub(super) fn hears_address(&self, side: Side) -> bool {
-        let hears_peer = !self.tills_are_cut && self.runners[side.peer()].has_address;
-        self.plan.address.is_some() && (hears_peer || self.has_stranger)
+        self.hears_peers_address(side) || (self.plan.address.is_some() && self.has_stranger)
+    }
+
+    pub(super) fn hears_peers_address(&self, side: Side) -> bool {
+        self.plan.address.is_some() && !self.tills_are_cut && self.runners[side.peer()].has_address
     }
 
     fn is_diverged(&self, side: Side) -> bool {
@@ -118,6 +126,11 @@ impl Judge {
         match ask.filter(|_| is_done) {
             Some(Ask::Stop) => {
                 assert!(!scene.runners[side].has_mount(), "{side} confirms a stop, and serves");
+                let is_kept = |it: Side| scene.runners[it].report.kept.is_some();
+                assert!(
+                    !(is_kept(side) || (scene.is_linked(side) && is_kept(side.peer()))),
+                    "{side} confirms a stop, and the file system is in use"
+                );
                 self.is_stopped = scene.is_linked(side) && self.sides[side.peer()].ask.is_none();
             }
             Some(Ask::Move(node)) => assert!(
@@ -148,10 +161,9 @@ impl Judge {
             "both nodes go on serving while they are linked"
         );
         let is_told = shown.iter().any(|it| matches!(it, Problem::NotServing | Problem::Stopped));
-        // Without a link, the address is all that a node has to go by.
-        let heard_at = known.address_heard_at.min(known.unlinked_at);
+        let well_at = known.sold_at.max(peers.was_up_at).max(known.stopped_at);
         assert!(
-            is_told || now < self.sold_at.max(known.stopped_at).max(heard_at) + ALARM,
+            is_told || now < well_at + ALARM,
             "nobody serves, and {side}'s health does not say so"
         );
         assert!(
@@ -159,6 +171,14 @@ impl Judge {
                 .into_iter()
                 .any(|since| now < since + SETTLING),
             "{side} takes the service for stopped, while its linked peer serves"
+        );
+        let [ours, theirs] = self.serving_since(scene, side);
+        assert!(
+            ours > known.woke_at
+                || ours < theirs + NEWS
+                || now
+                    < known.unrivalled_at.max(known.linked_at.unwrap_or_default()).max(ours) + NEWS,
+            "{side} has woken after a takeover, hears that, and sells on"
         );
         match task {
             Some(Task::Start) => {
@@ -169,7 +189,7 @@ impl Judge {
             }
             Some(Task::Fence) => self.check_silence(scene, side),
             Some(Task::Yield) => {
-                assert!(now < self.asked_at + NEWS, "{side} stops unasked");
+                assert!(now < known.asked_away_at + NEWS, "{side} stops unasked");
                 let asked = &mut self.sides[side].yields_asked;
                 *asked = asked.checked_sub(1).expect("a request stops a seller once");
             }
@@ -198,14 +218,21 @@ impl Judge {
             } else {
                 known.unmounted_at = now;
             }
-            if runner.report.stage == Stage::Running {
-                self.sold_at = now;
+            if runner.report.stage == Stage::Running && runner.report.lapse.is_none() {
+                known.was_up_at = now;
+                if !runner.report.is_detached {
+                    known.sold_at = now;
+                }
             }
             if runner.report.is_detached {
                 known.detached_at = now;
             }
-            if known.ask.is_some() {
-                self.asked_at = now;
+        }
+        for away in Side::BOTH {
+            let sends_away =
+                |ask: &Ask| [Ask::Stop, Ask::Move(away.peer().name().into())].contains(ask);
+            if self.sides.iter().any(|it| it.ask.as_ref().is_some_and(sends_away)) {
+                self.sides[away].asked_away_at = now;
             }
         }
         let peer_has_served = now > self.sides[side.peer()].unmounted_at + NEWS;
@@ -217,6 +244,9 @@ impl Judge {
             known.woke_at = now;
         }
         let report = &scene.runners[side].report;
+        if report.stage != Stage::Running || report.rivals_seniority.is_none() {
+            known.unrivalled_at = now;
+        }
         if report.stage == Stage::Idle {
             known.is_standby |=
                 std::mem::take(&mut known.starts_as_standby) && report.never_mounted;
@@ -258,24 +288,29 @@ impl Judge {
         };
     }
 
+    /// This node's start or last outage, and its peer's.
+    fn serving_since(&self, scene: &Scene, side: Side) -> [Duration; 2] {
+        [side, side.peer()].map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at))
+    }
+
     fn check_halt(&self, scene: &Scene, side: Side) {
         let (now, known, peers) = (scene.world.now(), &self.sides[side], &self.sides[side.peer()]);
         let runner = &scene.runners[side];
+        let [ours, theirs] = self.serving_since(scene, side);
+        let has_woken = known.woke_at > runner.started_at && runner.report.probe == Probe::Answers;
+        let is_unknown = runner.report.rivals_seniority.is_none() && now < ours + FIRST_PROBE;
         match runner.report.stage {
             Stage::Fencing if scene.is_linked(side) => return,
-            Stage::Starting if now < self.asked_at + NEWS => return,
-            // It cannot know yet who answers, or since when.
-            _ if known.woke_at > runner.started_at
-                && now < known.woke_at + FIRST_PROBE
-                && runner.report.probe == Probe::Answers
-                && !scene.is_linked(side) =>
+            Stage::Starting
+                if now < known.asked_away_at + NEWS && now >= runner.started_at + SLOW_START =>
             {
                 return;
             }
+            // It cannot know yet who answers, or since when.
+            Stage::Running if has_woken && is_unknown && !scene.is_linked(side) => return,
             _ => assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves"),
         }
-        let [ours, theirs] =
-            [side, side.peer()].map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at));
+        assert!(has_woken || scene.is_linked(side), "{side} stops for an answer at its address");
         let has_lost_device = match runner.report.is_detached {
             true => now > known.unlinked_at + REATTACHING,
             false => scene.world.connection(side).is_none() || now < known.detached_at + TURN,
