@@ -14,8 +14,11 @@ It is known from reading.
 ## Fix
 
 The manual's nightly recipe now restores and compares before it releases the older snapshot. That catches a
-spoilt chain in the night on which it is used. The reconnect is not fixed; a tool that reconnects is safe with
-a snapshot.
+spoilt chain in the night on which it is used.
+
+The node notes each open backup in `open-backups`. If its connection breaks, that client's next one to the same
+name fails its reads. A remote client is remembered for an hour, since its address is also the next night's.
+Still open: one that reconnects later than that, and a crash before the note is written or while it cannot be.
 
 ## What else was considered
 
@@ -24,8 +27,9 @@ old, and refusing a process that is older than the daemon shuts such a server ou
 
 ## Test
 
+`a_backup_that_reconnects_is_not_torn`, which failed before, `a_restart_fails_one_further_backup_of_a_program`,
 `each_recipe_gives_the_volume` and `the_manuals_check_fails_on_a_chain_that_a_pipe_has_spoilt`.
 
 ## Cost
 
-The check reads the whole volume.
+The check reads the whole volume. A program that begins its broken backup anew fails once more.

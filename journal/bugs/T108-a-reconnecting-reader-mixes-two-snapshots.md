@@ -1,6 +1,6 @@
 # T108: A reader that reconnects mixes two snapshots of one name
 
-Status: open
+Status: fixed
 Found by: an independent test of the clients.
 
 ## How it showed
@@ -9,12 +9,20 @@ QEMU read `depot@s`. The daemon restarted, `s` was taken anew, and the next read
 
 ## Cause
 
-As in [K35](K35-a-pipe-or-a-reconnect-spoils-a-backup.md): NBD does not tell a reconnection from a new client.
+NBD does not tell a reconnection from a new client.
+
+## Why the checks missed it
+
+No reader in them reconnected.
 
 ## Fix
 
-None has been tried. A local process could be remembered through the restart, and refused.
+That of [K35](K35-a-pipe-or-a-reconnect-spoils-a-backup.md), with its limits. A reader goes on if the name still means the same snapshot.
 
 ## Test
 
-`a_snapshots_reader_that_reconnects_gets_no_later_one_of_that_name` is expected to fail.
+`a_snapshots_reader_that_reconnects_gets_no_later_one_of_that_name` failed before.
+
+## Cost
+
+As for K35.

@@ -29,7 +29,7 @@ fn now_uri(node: &Node) -> Uri {
 }
 
 #[track_caller]
-fn open_now(node: &Node) -> Result<Client, String> {
+pub(crate) fn open_now(node: &Node) -> Result<Client, String> {
     node.connect(&now_uri(node), PATIENCE).map_err(|error| match error {
         nbd::Error::Refused { message, .. } => message,
         error => panic!("it neither opened nor refused: {error}"),

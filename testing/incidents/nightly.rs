@@ -4,6 +4,7 @@ use std::fs;
 
 use twinvol_rig::{Node, Output, PATIENCE, Pair, Side};
 
+use crate::backups::open_now;
 use crate::support::*;
 
 const MANUAL: &str = include_str!("../../docs/backups.md");
@@ -411,6 +412,7 @@ fn assert_a_reconnecting_reader_sees_no_later_moment(export: &str) {
     run("a snapshot s");
     let mut reader = Qemu::reading(&pair.a, export);
     assert!(reader.dump_start().contains("01 01"));
+    wait_until_noted(&pair.a, export);
     pair.a.stop();
     pair.a.start();
     pair.wait_for("connected");
@@ -420,13 +422,32 @@ fn assert_a_reconnecting_reader_sees_no_later_moment(export: &str) {
 }
 
 #[test]
-#[should_panic(expected = "it has read a later moment")]
 fn a_backup_that_reconnects_is_not_torn() {
     assert_a_reconnecting_reader_sees_no_later_moment("depot@now");
 }
 
 #[test]
-#[should_panic(expected = "it has read a later moment")]
 fn a_snapshots_reader_that_reconnects_gets_no_later_one_of_that_name() {
     assert_a_reconnecting_reader_sees_no_later_moment("depot@s");
+}
+
+#[test]
+fn a_restart_fails_one_further_backup_of_a_program_and_none_of_the_same_snapshot() {
+    let pair = depot().start();
+    pair.a.run("snapshot", &["s"]).ok();
+    let mut reader = Qemu::reading(&pair.a, "depot@s");
+    let _broken = open_now(&pair.a).unwrap();
+    wait_until_noted(&pair.a, "depot@now");
+    pair.a.kill();
+    pair.a.start();
+    pair.wait_for("connected");
+    assert!(reader.dump_start().contains("00 00"));
+    for is_sound in [false, true] {
+        assert_eq!(open_now(&pair.a).unwrap().read(0, 512).is_ok(), is_sound);
+    }
+}
+
+fn wait_until_noted(node: &Node, export: &str) {
+    let noted = || fs::read_to_string(node.settings.dir.join("open-backups")).unwrap_or_default();
+    twinvol_rig::wait_until("the backup is noted", || noted().contains(export));
 }

@@ -76,6 +76,10 @@ pub(super) struct Client {
     pub(super) export: Option<Export>,
     /// Of that export, when it was opened.
     pub(super) edition: u64,
+    /// The name of its export, if that is `NAME@now` or a snapshot's.
+    pub(super) backup: Option<String>,
+    /// See [`backups`](super::backups).
+    pub(super) may_be_torn: bool,
     pub(super) contexts: Contexts,
     /// The node's, from when it asked for the export until that is open.
     snapshots: Vec<SnapshotInfo>,
@@ -147,6 +151,8 @@ impl Client {
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
             edition: 0,
+            backup: None,
+            may_be_torn: false,
             contexts: Contexts::default(),
             snapshots: Vec::new(),
             is_writable: false,
@@ -245,15 +251,10 @@ impl Client {
                         *self.export.insert(exports::identify(&export, &self.snapshots));
                     self.edition = exports::edition(node, identified);
                     self.is_writable = !export.read_only;
-                    match self.export {
-                        Some(Export::Volume | Export::Now) => self.phase = Phase::Unnamed,
-                        Some(Export::Copy(id)) if export.name.contains('@') => {
-                            match node.may_open_snapshot(id) {
-                                Ok(()) => self.open_export(),
-                                Err(denial) => self.refuse(now, &denial.to_string()),
-                            }
-                        }
-                        _ => self.open_export(),
+                    self.backup = export.name.contains('@').then(|| export.name.clone());
+                    match identified == Export::Volume || self.backup.is_some() {
+                        true => self.phase = Phase::Unnamed,
+                        false => self.open_export(),
                     }
                 }
                 Event::StartTls => self.phase = Phase::StartingTls,
@@ -581,6 +582,12 @@ impl Client {
         self.phase = Phase::Reading;
         // More may have been read along with the option.
         self.stream.assume_readable();
+    }
+
+    /// It has ended the connection itself. Over a network, only its own word shows that.
+    pub(super) fn has_left(&self) -> bool {
+        let is_local = self.who.as_ref().is_some_and(|it| it.is_local);
+        self.asked_to_disconnect || (is_local && (self.input_ended || self.stream.input_ends()))
     }
 
     pub(super) fn has_finished_cleanly(&self) -> bool {

@@ -4,6 +4,7 @@
 //! submitting are two steps, so that the event loop can find out in between who has gone.
 
 mod arrivals;
+mod backups;
 mod client;
 mod departures;
 pub(crate) mod exports;
@@ -32,6 +33,7 @@ use twinvol_mirror::{
 };
 use twinvol_nbd::{ReplyTo, Request};
 
+pub(crate) use self::backups::Backups;
 use self::client::{Client, Parsed};
 use self::departures::Departures;
 use self::moves::Moves;
@@ -70,6 +72,7 @@ pub(crate) struct Clients {
     /// Who has gone since the node was last told, and the keys of those that ask for the volume.
     news: Vec<Event>,
     openings: Vec<usize>,
+    backups: Backups,
     moves: Moves,
     names: Names,
     departures: Departures,
@@ -99,6 +102,7 @@ impl Clients {
         registry: &Registry,
         apart: &Apart,
         waker: Arc<Waker>,
+        backups: Backups,
     ) -> io::Result<Clients> {
         Ok(Clients {
             listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
@@ -109,6 +113,7 @@ impl Clients {
             parsed: Vec::new(),
             news: Vec::new(),
             openings: Vec::new(),
+            backups,
             moves: Moves::default(),
             names: Names::new(apart, waker),
             departures: Departures::default(),
@@ -238,7 +243,14 @@ impl Clients {
         for key in self.keys_where(|client| client.serial == id && client.is_opening()) {
             self.activate(key);
             let client = &mut self.clients[key];
-            let Err(denial) = &result else { return client.open() };
+            let Err(denial) = &result else {
+                if let (Some(name), Some(who), Some(export)) =
+                    (&client.backup, &client.who, client.export)
+                {
+                    client.may_be_torn = !self.backups.begin(id, who, name, export);
+                }
+                return client.open();
+            };
             // It may ask again, and is then a new client to the node.
             self.last_serial += 1;
             client.serial = self.last_serial;
@@ -296,7 +308,12 @@ impl Clients {
         self.openings.extend(self.moves.take_due(now, &self.clients));
         // These come after, so that none is refused for the sake of a client that is dead. One that
         // has itself gone in this turn takes no hold.
-        for client in self.openings.drain(..).filter_map(|key| self.clients.get(key)) {
+        for key in std::mem::take(&mut self.openings) {
+            let Some(client) = self.clients.get(key) else { continue };
+            if let Some(Export::Copy(id)) = client.export {
+                self.answer_opening(now, client.serial, node.may_open_snapshot(id));
+                continue;
+            }
             if client.export == Some(Export::Now) {
                 node.handle(now, Event::OpeningNow(client.serial));
                 continue;
@@ -321,7 +338,9 @@ impl Clients {
         let serial = client.serial;
         let submitted =
             |reply_to, operation| Submitted { key, serial, reply_to, load, operation, since: now };
-        if client.edition != exports::edition(node, export) || !client.contexts.can_answer(&command)
+        if client.may_be_torn
+            || client.edition != exports::edition(node, export)
+            || !client.contexts.can_answer(&command)
         {
             exports::reply(&mut client.nbd, reply_to, Err(RequestError::Replaced));
             client.submitted -= load;
@@ -514,6 +533,7 @@ impl Clients {
             }
             _ => Event::ClientGone(client.serial),
         }));
+        self.backups.end(client.serial, client.has_left());
         client.close(&mut self.quota);
         if let Some(error) = failure
             && self.complaints.allows(now)

@@ -247,10 +247,16 @@ fn lockers(locks: &str, device: u64, inode: u64) -> Vec<&str> {
     if exact.is_empty() { of(format!(":{inode}")) } else { exact }
 }
 
+/// The kernel gives the list in pieces, and skips a line if an earlier lock goes between two of them.
+fn list_with_lock_on(device: u64, inode: u64) -> Option<String> {
+    let mut lists = (0..20).filter_map(|_| fs::read_to_string("/proc/locks").ok());
+    lists.find(|it| !lockers(it, device, inode).is_empty())
+}
+
 /// Whether this file is locked, and only by processes that have ended, and have no thread left with
 /// one of these `names`.
 pub(crate) fn is_locked_by_dead(device: u64, inode: u64, names: &[&str]) -> bool {
-    let locks = std::fs::read_to_string("/proc/locks").unwrap_or_default();
+    let locks = list_with_lock_on(device, inode).unwrap_or_default();
     let holders = lockers(&locks, device, inode);
     // It is no zombie yet if its main thread is the one that waits.
     let has_ended = |pid: &&str| {
@@ -304,6 +310,25 @@ mod tests {
         let is_shared = end.is_open_in(child.id());
         child.kill().and_then(|()| child.wait()).unwrap();
         assert_eq!((owner, is_shared), (Some(std::process::id()), true));
+    }
+
+    #[test]
+    fn a_lock_is_found_while_others_come_and_go() {
+        use std::os::unix::fs::MetadataExt;
+        let files = Vec::from_iter((0..200).map(|_| tempfile::tempfile().unwrap()));
+        let (held, passing) = files.split_at(150);
+        held.iter().for_each(|it| it.lock().unwrap());
+        std::thread::scope(|scope| {
+            let search = scope.spawn(|| {
+                let mut all = held.iter().cycle().take(1500).map(|it| it.metadata().unwrap());
+                all.all(|it| list_with_lock_on(it.dev(), it.ino()).is_some())
+            });
+            while !search.is_finished() {
+                passing.iter().for_each(|it| it.lock().unwrap());
+                passing.iter().for_each(|it| it.unlock().unwrap());
+            }
+            assert!(search.join().unwrap());
+        });
     }
 
     #[test]
