@@ -17,7 +17,8 @@ A full follower tries again whenever its peer has come to hold 3% less, and less
 
 ## What is left
 
-Newer data that is still there needs room before the switch frees any. To apply the trims first would leave a volume that never existed, with a file gone from its old place and not yet in its new one. The node cannot tell a run in which the resync ends from one in which the peer's disk dies half way, and G21 promises it the old volume there. `empty` lets an operator take that risk.
+Newer data that is still there needs room before the switch frees any: with real processes, 20 sales after the trim were too many.
+To apply the trims first would leave a volume that never existed, with a file gone from its old place and not yet in its new one. The node cannot tell a run in which the resync ends from one in which the peer's disk dies half way, and G21 promises it the old volume there. `empty` lets an operator take that risk.
 Both nodes could instead refuse sales while some room is left for catching up. That was not built, since it fails sales that one disk could take.
 
 ## Tests
