@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::leaving::Leave;
-use super::readable::MayDrop;
 use super::state::Session;
 use crate::out::Out;
 use crate::versions::Versions;
@@ -16,14 +15,6 @@ impl Session {
             && self.peers_volume_has_holes() != Some(true)
             && (versions.replica_is_within(&self.met.peers_tip)
                 || (self.is_fed() && versions.replica().is_some()))
-    }
-
-    pub(crate) fn poll_peers_reading(
-        &mut self,
-        versions: &mut Versions,
-        out: &mut Out,
-    ) -> Option<MayDrop> {
-        self.readable.poll_asking(versions, out, &self.met)
     }
 
     /// For a level pair. This disk may have the only good instance of a block that has rotted unread on

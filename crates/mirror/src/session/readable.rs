@@ -1,8 +1,6 @@
 //! A full disk may give up its volume or its replica, since the peer has their writes. But a block may
 //! have rotted there unread, and nothing scrubs a pair that is not level. So the peer first reads its
 //! volume wherever this disk is about to drop data, and mends it from here.
-//!
-//! That can take minutes, so a disk that is nearly full has its replica read *ahead* of the need.
 
 use std::time::Duration;
 
@@ -25,14 +23,13 @@ const LONGEST_BREAK: Duration = Duration::from_secs(600);
 /// So much of each break does not count, or a long reading would never end on a flapping link.
 const FLAP: Duration = Duration::from_secs(5);
 
-/// How far the peer had come with the replica's blocks when the link was lost, or a reading ahead ended.
+/// How far the peer had come with the replica's blocks when the link was lost.
 pub(crate) struct AlreadyRead {
     replica: VersionId,
     peers_files: (u64, Option<u64>),
     blocks: BlockSet,
     answered_at: Duration,
     breaks: Duration,
-    is_complete: bool,
 }
 
 /// On the node whose disk is full.
@@ -49,10 +46,7 @@ struct Asking {
     answered_at: Duration,
     breaks: Duration,
     is_readable: bool,
-    /// Nothing waits for it, and it ends after one look at the replica.
-    is_ahead: bool,
-    has_looked: bool,
-    /// Each is an `empty`. Without any, it is about the replica alone.
+    /// Each is an `empty`. Without any, a write wants the replica's room.
     commands: Vec<(CommandId, Option<Asker>)>,
 }
 
@@ -73,7 +67,7 @@ pub(crate) enum MayDrop {
 pub(crate) struct Readable {
     asking: Option<Asking>,
     reading: Option<Reading>,
-    /// From earlier sessions or a reading ahead, until a write wants the room.
+    /// From earlier sessions, until a write wants the room again.
     inherited: Option<AlreadyRead>,
     /// No write waits for another try before then.
     failed_until: Duration,
@@ -91,11 +85,11 @@ impl Asking {
             return Some(slice.entries.into_iter().map(|(block, _)| block).collect());
         }
         // Either version may have been written since the reading began, so it ends with another look.
-        if self.left.is_empty() && !(self.is_ahead && self.has_looked) {
+        if self.left.is_empty() {
             let Some(differing) = versions.compare(versions.replica()?) else {
                 return Some(BlockSet::new());
             };
-            (self.left, self.has_looked) = (differing.clone().without(&self.read), true);
+            self.left = differing.clone().without(&self.read);
         }
         let mut blocks = BlockSet::new();
         while blocks.len() < self.question_blocks && !self.left.is_empty() {
@@ -105,25 +99,12 @@ impl Asking {
         self.question_blocks = (2 * self.question_blocks).min(BLOCKS_ASKED as u64);
         (!blocks.is_empty()).then_some(blocks)
     }
-
-    fn into_read(self, versions: &Versions, met: &Met, is_complete: bool) -> Option<AlreadyRead> {
-        let Asking { read: blocks, answered_at, breaks, is_readable, .. } = self;
-        let (replica, peers_files) = (versions.replica()?, met.peers_files());
-        is_readable.then_some(AlreadyRead {
-            replica,
-            peers_files,
-            blocks,
-            answered_at,
-            breaks,
-            is_complete,
-        })
-    }
 }
 
 impl Readable {
-    fn ask(&mut self, out: &mut Out, is_ahead: bool) -> &mut Asking {
+    fn ask(&mut self, out: &mut Out) -> &mut Asking {
         out.goes_on |= self.asking.is_none();
-        let asking = self.asking.get_or_insert_with(|| Asking {
+        self.asking.get_or_insert_with(|| Asking {
             since: out.now,
             volume_from: None,
             left: BlockSet::new(),
@@ -133,40 +114,20 @@ impl Readable {
             answered_at: out.now,
             breaks: Duration::ZERO,
             is_readable: true,
-            is_ahead,
-            has_looked: false,
             commands: Vec::new(),
-        });
-        if asking.is_ahead && !is_ahead {
-            (asking.is_ahead, asking.since) = (false, out.now);
-        }
-        asking
+        })
     }
 
     pub(crate) fn ask_about_replica(&mut self, versions: &Versions, out: &mut Out) {
-        self.go_on_asking(versions, out, false);
-    }
-
-    /// A reading that is complete serves while the next is made.
-    pub(crate) fn ask_ahead(&mut self, versions: &Versions, out: &mut Out) {
-        match self.inherited.as_ref().filter(|it| it.is_complete) {
-            Some(it) if out.now < it.answered_at + LONGEST_BREAK / 2 => {}
-            Some(_) => _ = self.ask(out, true),
-            None => self.go_on_asking(versions, out, true),
-        }
-    }
-
-    fn go_on_asking(&mut self, versions: &Versions, out: &mut Out, is_ahead: bool) {
-        let (now, inherited) = (out.now, self.inherited.take());
-        let asking = self.ask(out, is_ahead);
-        if let Some(it) = inherited
-            && versions.replica() == Some(it.replica)
-            && now + it.breaks < it.answered_at + LONGEST_BREAK
-        {
-            asking.left.subtract(&it.blocks);
-            asking.read.union_with(&it.blocks);
-            asking.breaks = it.breaks + now.saturating_sub(it.answered_at + FLAP);
-            asking.answered_at = it.answered_at.max(now.saturating_sub(FLAP));
+        let inherited = self.inherited.take().filter(|it| {
+            versions.replica() == Some(it.replica)
+                && out.now + it.breaks < it.answered_at + LONGEST_BREAK
+        });
+        let (now, asking) = (out.now, self.ask(out));
+        if let Some(it) = inherited {
+            let counted = now.saturating_sub(it.answered_at + FLAP);
+            (asking.answered_at, asking.breaks) = (it.answered_at + counted, it.breaks + counted);
+            asking.read = it.blocks;
         }
     }
 
@@ -177,17 +138,21 @@ impl Readable {
     }
 
     pub(super) fn bequeath(&mut self, versions: &Versions, met: &Met) -> Option<AlreadyRead> {
-        let Some(asking) = self.asking.take_if(|it| it.commands.is_empty()) else {
-            return self.inherited.take();
-        };
-        let complete = self.inherited.take().filter(|_| asking.is_readable);
-        complete.or_else(|| asking.into_read(versions, met, false))
+        let replica = versions.replica()?;
+        let Some(asking) = &mut self.asking else { return self.inherited.take() };
+        asking.is_readable.then(|| AlreadyRead {
+            replica,
+            peers_files: met.peers_files(),
+            blocks: std::mem::take(&mut asking.read),
+            answered_at: asking.answered_at,
+            breaks: asking.breaks,
+        })
     }
 
     /// A command that finds another waiting shares its outcome.
     pub(crate) fn ask_about_both(&mut self, out: &mut Out, id: CommandId, asker: Option<Asker>) {
         self.inherited = None;
-        let asking = self.ask(out, false);
+        let asking = self.ask(out);
         if asking.commands.is_empty() {
             asking.volume_from = Some(0);
         }
@@ -197,9 +162,10 @@ impl Readable {
     /// Whether a write that needs the replica's room should wait for the answer. The asking goes on without it.
     pub(super) fn is_worth_a_wait(&self, versions: &Versions, now: Duration) -> bool {
         now >= self.failed_until
-            && self.asking.as_ref().is_none_or(|it| {
-                it.is_ahead || now < it.since + versions.config().periods().search()
-            })
+            && self
+                .asking
+                .as_ref()
+                .is_none_or(|it| now < it.since + versions.config().periods().search())
     }
 
     /// The peer's pulse has holes, and will show when those are mended. More may have rotted beside them.
@@ -229,11 +195,10 @@ impl Readable {
     }
 
     /// Asks the next question, if there is one.
-    pub(super) fn poll_asking(
+    pub(crate) fn poll_asking(
         &mut self,
         versions: &mut Versions,
         out: &mut Out,
-        met: &Met,
     ) -> Option<MayDrop> {
         let asking = self.asking.as_mut().filter(|it| it.unanswered.is_none())?;
         if let Some(blocks) = asking.next_blocks(versions).filter(|_| asking.is_readable) {
@@ -244,13 +209,8 @@ impl Readable {
             }
             return None;
         }
-        if let Some(asking) = self.asking.take_if(|it| it.is_ahead && it.is_readable) {
-            self.inherited = asking.into_read(versions, met, true);
-            return None;
-        }
         let Asking { is_readable, commands, .. } = self.asking.take()?;
         if !is_readable {
-            self.inherited = None;
             self.failed_until = out.now + versions.config().periods().hung_disk();
             commands.into_iter().for_each(|(id, _)| out.answer(id, Err(Refusal::PeerHasHoles)));
             return None;

@@ -404,28 +404,36 @@ fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
     });
 }
 
-/// K37. In the end A reads nothing, so only an earlier reading can serve. Without a reserve there is none.
+/// Open: K37.
 #[test]
-fn a_disk_that_fills_by_degrees_has_its_replica_read_before_a_sale_needs_the_room() {
-    let sells_on = [Some(400), None].map(|reserve_blocks| {
-        let mut setup = Setup { reserve_blocks, ..Setup::new(1, Layout::dense(5000)) };
-        setup.config.store.paging.cached_pages = 1024;
-        let mut pair = beside_a_large_replica(setup);
-        let sale = pair.read(A, 5);
-        pair.until(|world| world.damage_block(A, 5, true));
-        pair.limit_disk(B, Some(400));
-        let sells_on = (3001..5000).find_map(|block| {
-            pair.run_for(millis(20));
-            pair.fail_reads_of_slots(A, block > 3300);
-            let is_sold = pair.try_write(B, block).is_ok();
-            let is_given_up = noticed(&mut pair, |it| matches!(it, Notice::ReplicaGivenUp { .. }));
-            (is_given_up || !is_sold).then_some(is_sold)
-        });
-        pair.fail_reads_of_slots(A, false);
-        assert_eq!(pair.read(A, 5), sale);
-        sells_on
-    });
-    assert_eq!(sells_on, [Some(true), Some(false)]);
+#[should_panic = "NoSpace"]
+fn no_sale_fails_while_a_large_replica_is_read() {
+    let mut pair = beside_a_replica_that_is_slow_to_read();
+    pair.set_disk_latency(A, millis(900));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    pair.write(B, 4999);
+}
+
+/// T130.
+#[test]
+fn a_block_that_rots_while_sales_use_up_the_reserve_is_mended_before_the_replica_goes() {
+    let setup = Setup { reserve_blocks: Some(100), ..Setup::new(1, Layout::dense(400)) };
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &Vec::from_iter(0..100), &[100]);
+    heal_until_both_versions_are_whole(&mut pair);
+    let sale = pair.read(A, 5);
+    pair.limit_disk(B, Some(40));
+    assert!((101..400).any(|block| {
+        pair.run_for(millis(100));
+        if block == 160 {
+            pair.until(|world| world.damage_block(A, 5, true));
+        }
+        pair.write(B, block);
+        noticed(&mut pair, |it| matches!(it, Notice::ReplicaGivenUp { .. }))
+    }));
+    assert_eq!(pair.read(A, 5), sale);
+    assert_eq!(pair.status(A).counters.repaired_blocks_total, 1);
 }
 
 /// K17.
