@@ -480,6 +480,14 @@ fn writes_that_cross_on_the_link_take_either_order_beside_a_hung_disk_but_not_a_
 }
 
 #[test]
+fn a_write_that_crossed_another_does_not_land_once_that_has_been_read() {
+    let story = story().then(What::DiskHang(A)).request(A, 1, WRITE, Outcome::Acknowledged);
+    let mut story = story.write(B, 1, 2);
+    story.now += 1_000_000;
+    story.read(B, 1, 2).then(What::DiskBack(A)).answer(0).read(B, 1, 1).breaks(&[NoLateWrites]);
+}
+
+#[test]
 fn a_connection_that_has_read_a_write_in_flight_may_be_closed_at_the_meeting() {
     let cut = story().request(B, 1, WRITE, Outcome::Lost).then(What::Kill(B)).answer(0);
     let closed = |story: Story| story.request(A, 2, READ, Outcome::Lost);
