@@ -11,7 +11,7 @@
 //! | 3 | A node knows only what its memo did, if the whole machine was restored or the memo could not be saved. A write through the peer then fails, and is never forgotten | In one a machine sells alone after its backup and is restored, and in the other it loses power at that backup. The second must go on by itself, by promise 3 | `Knowledge` |
 //! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | In one the peer has gone on alone, and in the other its next message is late. Until the timeout the node has heard the same. Only a round trip before each read would tell them apart | `Oracle::peers` |
 //! | 5 | A write that is still awaited, and was on the link before its node stood still, may land after one of the peer's | In one its node stands still after sending it, and in the other runs on. The peer gets the same messages, and must apply the write in the second. The two writes overlap in time, so either order is right | `Oracle::overtakes` |
-//! | 6 | The last mirrored writes before a rollback pass for writes in flight, and may end in a copy of those | In one a machine is restored to the moment before it had a sale, and in the other it loses power then. The second must resync by itself, by promise 3. The sale is kept on both disks, and its readers are closed | [`Oracle::passing_for_in_flight`] |
+//! | 6 | The last mirrored writes that a node acknowledged before its own rollback pass for writes in flight, and may end in a copy of those | In one a machine is restored to the moment before it had a sale, and in the other it loses power then. The second must resync by itself, by promise 3. The sale is kept on both disks, and its readers are closed | [`Oracle::passing_for_in_flight`] |
 //! | 7 | An ordinary copy is made unasked after a replaced disk or a promotion | In one the replica has a sale that its source has lost, and in the other a write whose reply never went out. The first must be kept | [`Oracle::may_copy_unasked`] |
 //! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion or a restore | A backup is older than the history. In one its last writes had reached the peer, and in the other they were made alone. The second must not be overwritten | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
 //! | 9 | A divergence over a guest's write that both nodes then applied alone | In one the guest applies its write again, and in the other a client writes the same bytes anew, on top of a write of the peer's that it could not know. The histories are alike, and the second is a divergence | `Oracle::forwarded` |
@@ -398,6 +398,13 @@ impl Oracle {
         // The rollback cannot have lost a write that came after it.
         let recent =
             self.writes.since(ours.confirmed).filter(|write| write.began < self.replaced_at);
+        // Nor one that this node has acknowledged, since its own memo says so.
+        let recent = recent.filter(|write| {
+            write.side != side
+                || !write.acknowledged
+                || watched.memo_hung.since(write.began)
+                || watched.put_back.iter().any(|(undone, _)| undone.end > write.began)
+        });
         let recent: Pieces = recent.flat_map(Write::pieces).collect();
         given_up.add(&recent.without(&self.unlinked));
         given_up
