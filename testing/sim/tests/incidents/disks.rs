@@ -157,6 +157,27 @@ fn the_scrub_repairs_a_block_that_nobody_reads() {
 }
 
 #[test]
+fn a_read_that_fails_with_the_whole_disk_leaves_no_block_called_damaged() {
+    for seed in 0..20 {
+        let mut pair = filled_pair(seed);
+        pair.run_for(millis(1500));
+        pair.read(A, 4);
+        // The write shows the failure, and the read ends only once the nodes have met again.
+        pair.break_disk(A);
+        pair.set_disk_latency(A, millis(200));
+        let read = pair.start_read(A, Export::Volume, 12..15);
+        pair.run_for(millis(1));
+        pair.set_disk_latency(A, millis(1));
+        pair.write(B, 1);
+        assert!(pair.wait_for(read).is_ok());
+        pair.run_for(millis(3000));
+        assert!(pair.attach(A, false));
+        pair.heal_until(State::Connected);
+        assert_eq!(pair.status(A).counters.damaged_blocks_total, 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_damaged_block_is_not_replaced_by_another_version() {
     let mut pair = filled_pair(9);
     pair.split_writing(A, &[4], &[5]);
