@@ -9,7 +9,9 @@ use crate::support::*;
 
 /// It has the short settings, and nothing else would make it leave within a minute.
 fn impatient_depot() -> Builder {
-    depot().config("peer_patience = '250ms'\nlink_timeout = '60s'\ndisk_timeout = '60s'")
+    depot()
+        .config("patience = '30ms'\npeer_patience = '250ms'")
+        .config("link_timeout = '60s'\ndisk_timeout = '60s'")
 }
 
 #[track_caller]

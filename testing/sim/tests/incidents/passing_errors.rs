@@ -524,3 +524,31 @@ fn a_hole_from_a_long_cut_is_mended_as_soon_as_the_peer_can_be_asked() {
     pair.run_for(millis(1000));
     assert_eq!(pair.status(A).lost_blocks, 0);
 }
+
+/// The cases above spare the map, since a node that cannot read that waits, and so makes no holes.
+#[test]
+fn errors_that_strike_the_map_too_cost_no_sale_and_need_no_operator() {
+    for (seed, blind_millis) in (0..120).zip([300, 3000, 25_000].into_iter().cycle()) {
+        let (diverges, steps) = (seed % 2 == 1, seed / 6 * 5);
+        let mut pair = filled_pair(seed);
+        pair.split_writing(B, &Vec::from_iter(0..16), if diverges { &[20] } else { &[] });
+        let sold = crate::volume(&mut pair, B);
+        pair.run_for(millis(1500));
+        pair.heal_until_dialled();
+        (0..steps).for_each(|_| _ = pair.step(millis(u64::MAX)));
+        pair.fail_reads(B, true);
+        pair.run_for(millis(blind_millis));
+        pair.fail_reads(B, false);
+        if diverges {
+            pair.heal_until(State::Diverged);
+            pair.resolve(B, false).unwrap();
+        }
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(2 * blind_millis + 1000));
+        for side in [A, B] {
+            assert_eq!((pair.status(side).lost_blocks, pair.status(side).losses), (0, Vec::new()));
+        }
+        pair.kill(B);
+        assert_eq!(crate::volume(&mut pair, A), sold, "seed {seed}");
+    }
+}
