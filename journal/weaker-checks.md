@@ -32,7 +32,7 @@ A review of 0.2.0 listed twelve promises and tests that were weaker than in 0.1.
 | A script that aims at a race could be broken for good, and one that Python could not load showed its bug | Five broken tries fail, and so does that |
 | Nine stories with a `known` line were in no document | A test demands that the known issues name each |
 
-None of these found a lost write. The fresh schedules found [T111](bugs/T111-a-possible-loss-passes-for-a-certain-one.md) and [T112](bugs/T112-two-full-disks-diverge.md), and the incidents with the shipped settings [T113](bugs/T113-a-failed-disks-blocks-are-called-damaged.md).
+The narrower excuse 6 found a loss, [T114](bugs/T114-a-lone-sale-hides-the-last-mirrored-one.md). The fresh schedules found [T111](bugs/T111-a-possible-loss-passes-for-a-certain-one.md) and [T112](bugs/T112-two-full-disks-diverge.md), and the incidents with the shipped settings [T113](bugs/T113-a-failed-disks-blocks-are-called-damaged.md).
 
 Two checks had the simulator's own settings built in. One waited 12 s for an answer beside a hung disk, where the shipped node waits 120 s. The other waited 40 s for a hole to be mended, where the pause between tries grows with the fault. Both now follow the setting, and are the same for the older seeds.
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinvol_history::{CopyId, History, Tip};
+use twinvol_history::{CopyId, History, Tip, WriteNumber};
 
 use crate::loss::NotedLoss;
 use crate::memo::{Commit, Memo, Unsent};
@@ -26,6 +26,8 @@ pub trait Keeper {
     fn tip(&self) -> &Tip;
     /// The same, but for mirrored ones that may only have been in flight.
     fn settled_writes(&self) -> Tip;
+    /// This mirrored write, or an earlier one of its generation, awaits the next meeting's finding.
+    fn has_doubt_up_to(&self, write: WriteNumber) -> bool;
     /// Those that [`Disk::base`] lacks are in at most so many blocks.
     fn blocks_beyond_base(&self) -> u64;
     /// The digests that the memo is to keep of these writes.

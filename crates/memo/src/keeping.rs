@@ -250,7 +250,8 @@ impl dyn Keeper {
         assert!(first <= *number, "a memo's number only grows");
         runs.push((first, *number));
         runs.drain(..runs.len().saturating_sub(MAX_RUNS));
-        self.memo_mut().watermark = self.bounded(&self.memo().watermark);
+        self.memo_mut().watermark =
+            self.with_acknowledged_doubt(self.bounded(&self.memo().watermark));
         self.memo_mut().peers_watermark = self.bounded(&self.memo().peers_watermark);
         let sent = self.history().lacking(&self.durable_watermark(), self.sent());
         self.memo_mut().sent = self.bounded(&sent);

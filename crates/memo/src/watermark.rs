@@ -48,6 +48,20 @@ impl dyn Keeper {
         self.history().shortened(tip).write_numbers().rev().take(MAX_IN_WATERMARK).collect()
     }
 
+    /// What is to replace the watermark, with those of its writes that are still in doubt. A later write
+    /// shows that the volume has them, but not that they were acknowledged.
+    pub fn with_acknowledged_doubt(&self, mut new: Tip) -> Tip {
+        let old = self.memo().watermark.write_numbers().rev();
+        let dropped = old.filter(|&it| {
+            new.count_of(it.generation) == 0
+                && self.has_doubt_up_to(it)
+                && self.history().has(&new, it)
+        });
+        let room = MAX_IN_WATERMARK.saturating_sub(new.write_numbers().count());
+        Vec::from_iter(dropped.take(room)).into_iter().for_each(|write| new.add(write));
+        new
+    }
+
     /// This write of the volume is durable wherever it was to go.
     pub fn raise_watermark(&mut self, write: WriteNumber) {
         self.memo_mut().watermark.add(write);
@@ -146,8 +160,8 @@ impl dyn Keeper {
 
     pub(crate) fn raise_watermark_to_settled(&mut self) {
         if !self.keeping().lacks_watermark {
-            self.memo_mut().watermark =
-                self.bounded(&self.memo().watermark.union(&self.settled_writes()));
+            let raised = self.bounded(&self.memo().watermark.union(&self.settled_writes()));
+            self.memo_mut().watermark = self.with_acknowledged_doubt(raised);
         }
     }
 

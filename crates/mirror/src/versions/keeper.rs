@@ -92,6 +92,11 @@ impl Keeper for Versions {
         self.replica_tip()
     }
 
+    fn has_doubt_up_to(&self, write: WriteNumber) -> bool {
+        let mut doubt = self.doubt().iter().map(|it| it.write_number);
+        doubt.any(|it| it.generation == write.generation && it.count <= write.count)
+    }
+
     fn replica_is_whole(&self) -> bool {
         self.replica_is_whole()
     }

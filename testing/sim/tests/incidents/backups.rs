@@ -188,6 +188,24 @@ fn a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash() {
 }
 
 #[test]
+fn a_lone_sale_does_not_make_the_last_mirrored_one_pass_for_a_write_in_flight() {
+    for (side, restarts) in [(A, false), (B, false), (A, true), (B, true)] {
+        let (mut pair, backup, sale) = last_sale_before_a_power_loss(3, side);
+        pair.restore(&backup);
+        pair.start(side);
+        pair.write(side.peer(), 2);
+        restarts.then(|| pair.power_cycle(side.peer()));
+        pair.write(side, 1);
+        pair.heal_until(State::Diverged);
+        if pair.resolve(side.peer(), true).is_err() {
+            pair.resolve(side.peer(), false).unwrap();
+        }
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side, 1), sale);
+    }
+}
+
+#[test]
 fn a_rolled_back_node_that_meets_its_peer_and_then_writes_alone_loses_no_sale() {
     for side in Side::BOTH {
         let (mut pair, backup, sale) = last_sale_before_a_cut(4, side);
