@@ -1,6 +1,6 @@
 # Leads
 
-None of these has been repeated with a control. All concern 0.2.0.
+None of these has been repeated with a control.
 
 Seen once, in an independent test of the clients:
 
@@ -13,6 +13,8 @@ From reading the operator's tools:
 - `import` takes a short device with no known layout, and `--size` skips the check of the length.
 - A snapshot named like a node may mean one thing to `mount`, and another to `release`.
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
+- An import in a cut that changes nothing counts as no write, so the peer's writes then replace it unasked.
+- An MBR with sectors of 4 KiB is read as one of 512 bytes.
 - An import reads the volume's size once, before its prompt.
 
 From reading the core:
@@ -33,3 +35,8 @@ From reading the core:
 - An open bug's script with `RACE=1` cannot fail the tests, even if it no longer sets its case up.
 - With `--holds`, seed 17000778001137 closes a connection without need, and 17000778000242 fails a request. Neither was traced.
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
+- After `hold --take`, a kernel client's writes in flight once hung until `nbd-client -d`.
+- A repair is not read back.
+- In one run on a full XFS that never became level, `empty` was refused too.
+- `a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart` passed on 0.2.0 in one run, so it may not show T45.
+- `nbdfuse` once ended on its own assertion, `in_flight >= 1`, which could fail a test.

@@ -18,3 +18,7 @@ The start refuses such a log. The fix has had no independent test.
 ## Test
 
 A seed of the fuzzers.
+
+## Cost
+
+None.

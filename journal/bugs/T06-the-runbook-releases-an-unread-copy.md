@@ -18,3 +18,7 @@ Nothing tied what was mounted to what was settled. The tests followed the steps 
 ## Tests
 
 `a_copy_is_not_settled_with_what_was_read_in_another_version`, `equal_rows_that_the_winner_lacks_are_each_listed`.
+
+## Cost
+
+One more small file. `mount` and `settle` refuse in some cases in which they were right.

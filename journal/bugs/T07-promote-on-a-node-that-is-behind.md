@@ -18,3 +18,7 @@ It is refused while the node is fed from a peer that is ahead. In a cut it stays
 ## Tests
 
 `promote_is_refused_on_a_node_that_is_catching_up`.
+
+## Cost
+
+`promote` has to wait until the node is level.

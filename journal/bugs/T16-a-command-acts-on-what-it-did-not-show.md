@@ -18,3 +18,7 @@ Both are withdrawn when their caller goes. `promote` carries the clients that it
 ## Tests
 
 `an_import_whose_caller_has_gone_by_its_end_changes_nothing`, `promote_disconnects_no_later_client_than_it_counted`.
+
+## Cost
+
+`promote` has to be run again if a client has come since its prompt.

@@ -18,3 +18,7 @@ A follower closes its clients when it learns of an import, and no merge crosses 
 ## Tests
 
 `an_import_in_a_cut_closes_the_other_nodes_clients`, `an_import_is_never_merged`.
+
+## Cost
+
+The other node's clients are disconnected, and an import in a cut needs a `resolve` if both sides wrote.

@@ -18,3 +18,7 @@ At its first meeting it marks only what `Changed` has. The fix has had no indepe
 ## Test
 
 A story of the simulator.
+
+## Cost
+
+None.

@@ -18,3 +18,7 @@ Beyond the length of a request, the page is loaded instead. `prove` now counts a
 ## Test
 
 `a_walk_after_a_long_trim_goes_by_entries`: 16,777,218 lookups before, and under 100 now.
+
+## Cost
+
+Some more pages of the map are read. That has not been timed.

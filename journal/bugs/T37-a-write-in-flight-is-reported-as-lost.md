@@ -18,3 +18,7 @@ It leaves out what a meeting found in flight. The fix has had no independent tes
 ## Test
 
 A story of the simulator.
+
+## Cost
+
+None.
