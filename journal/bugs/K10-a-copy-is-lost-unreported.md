@@ -1,6 +1,6 @@
 # K10: A full disk and a dead one spoil a copy, with no loss reported
 
-Status: fixed as far as two nodes can
+Status: open in part, as [T134](T134-a-copy-shrinks-onto-a-rotten-block.md)
 Found by: a review of 0.2.0's own records.
 
 ## How it showed

@@ -18,7 +18,9 @@ impl Versions {
     pub(crate) fn room_in_draft(&mut self, blocks: usize) -> Room {
         let needed = (blocks * BLOCK_BYTES) as u64 + self.space.reserve_bytes;
         if blocks > 0 && needed > self.free_bytes() {
-            return Room::No;
+            self.drop_spares();
+            let is_coming = self.contents().is_freeing() && !self.store.is_short_of_space();
+            return if is_coming { Room::Later } else { Room::No };
         }
         match &self.drafting {
             Some(it) if it.writing.len() >= MOST_WRITING => Room::Later,

@@ -25,6 +25,15 @@ impl Versions {
         }
     }
 
+    /// For an operator's work that needs their room.
+    pub(super) fn drop_spares(&mut self) {
+        for &version in &self.space.spares {
+            if self.store.contents().has(version) {
+                self.store.log(Record::Drop(version));
+            }
+        }
+    }
+
     /// `may_lack_more`: a meeting or a resync has yet to show all that is missing.
     pub(crate) fn review_spares(&mut self, is_linked: bool, may_lack_more: bool) {
         /// The oldest are the likeliest to have what others lack.

@@ -80,3 +80,29 @@ fn a_crash_or_a_power_loss_at_any_turn_of_an_import_leaves_the_old_volume_or_the
         assert_eq!(Vec::from_iter(outcomes), [(false, false), (true, false), (true, true)]);
     }
 }
+
+/// T135.
+#[test]
+fn an_import_gets_the_room_of_a_snapshot_that_was_released_in_a_cut() {
+    let order = |depot: &mut Depot, command| {
+        depot.nodes[A].handle(depot.now, Event::Command { id: 9, command });
+        depot.run(&mut |_, message| Some(message));
+    };
+    let fill = |depot: &mut Depot, byte| (0..8).for_each(|block| depot.write(A, block, byte));
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2);
+    depot.meet(&mut |_, message| Some(message));
+    fill(&mut depot, 1);
+    order(&mut depot, Command::Snapshot("old".into()));
+    fill(&mut depot, 2);
+    let mut depot = Depot::start(depot.disks, 3);
+    let old = depot.nodes[A].snapshots()[0].id;
+    order(&mut depot, Command::Release(old));
+    let reserve_bytes = depot.nodes[A].spare_bytes() + (1 << 20);
+    depot.nodes[A].handle(depot.now, Event::Space { available_bytes: 1 << 20, reserve_bytes });
+    let image = Image { source: "image".into(), bytes: 0, identity: None, in_use: false };
+    order(&mut depot, Command::BeginImport);
+    let write = DraftStep::Write(vec![(0, vec![7; 4 * BLOCK_BYTES].into())]);
+    order(&mut depot, Command::Draft(1, write));
+    order(&mut depot, Command::Draft(1, DraftStep::Finish(image)));
+    assert_eq!(read(&mut depot, A, Export::Volume), [7, 7, 7, 7, 2, 2, 2, 2]);
+}

@@ -405,6 +405,20 @@ fn a_shrunk_copy_gives_up_no_more_once_there_is_room() {
     assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
 }
 
+/// Open: T134.
+#[test]
+#[should_panic = "neither node has it"]
+fn a_copy_gives_up_no_block_that_has_rotted_unread_on_its_linked_keeper() {
+    let (mut pair, copy, losers) = with_a_copy(16);
+    pair.run_for(millis(3000));
+    assert!(pair.damage_block(A, 5, true));
+    overwrite_on_a_full_disk(&mut pair, B);
+    pair.limit_disk(B, None);
+    pair.run_for(millis(5000));
+    assert!(pair.try_read(A, Export::Copy(copy), 5).is_ok(), "neither node has it");
+    assert_eq!(pair.read_copy(A, copy, 5), losers[5]);
+}
+
 /// T84.
 #[test]
 fn copies_share_their_blocks_again_when_they_grow_back() {
