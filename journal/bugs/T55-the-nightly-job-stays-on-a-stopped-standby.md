@@ -1,6 +1,6 @@
 # T55: The nightly job backs up a standby whose daemon is down
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the fixes to backups and import.
 
 ## How it showed
@@ -38,3 +38,5 @@ Going by the time since the stop would pass a standby that crashed just before t
 A stopped node whose peer is silent waits 5 s, and then needs `--salvage`, as a running standby does in a cut.
 So does one beside a running 0.2.0. A firewall that rejects, rather than drops, looks like a stopped peer: a
 stopped standby behind one still gives a new file, with a warning.
+So does one whose peer has sold and then stopped. To this node, that looks like the cold backup of a level pair, which
+O11 promises. `a_stopped_standby_gives_no_backup_while_the_seller_is_down_too` is expected to fail.

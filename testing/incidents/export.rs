@@ -216,6 +216,17 @@ fn a_stopped_node_gives_a_new_file_unless_its_running_peer_has_newer_writes() {
 }
 
 #[test]
+#[should_panic(expected = "the backup lacks sales")]
+fn a_stopped_standby_gives_no_backup_while_the_seller_is_down_too() {
+    let pair = depot().start();
+    pair.b.stop();
+    Record::written(&pair.a, 0..10);
+    pair.a.stop();
+    let export = pair.b.run("export", &[text(&pair.scratch().join("cold.img"))]);
+    assert!(!export.succeeded(), "the backup lacks sales");
+}
+
+#[test]
 fn an_export_is_refused_unless_its_node_knows_that_it_is_current() {
     let pair = depot().cuttable().start();
     let image = pair.scratch().join("standby.img");
