@@ -1,6 +1,6 @@
 # K10: A full disk and a dead one spoil a copy, with no loss reported
 
-Status: open in part, as [T134](T134-a-copy-shrinks-onto-a-rotten-block.md)
+Status: open in part
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -17,7 +17,7 @@ Any block of a once whole copy that neither node has is a loss, whose size count
 
 Nor does it while the peer has told of a damaged block, also after a cut and a restart. And a shrunk copy gives up a block that the volume overwrites only while the disk is nearly full, and has no snapshot left to drop.
 
-## What no pair can avoid
+## What is left
 
 A node in a cut has a full disk, and is asked for a sale. All that it could drop are blocks of a copy, which the peer had when they last met.
 
@@ -28,6 +28,8 @@ A node in a cut has a full disk, and is asked for a sale. All that it could drop
 
 It has heard the same in both, so it acts the same. Refusing would end this loss, and stop every depot whose two equal disks fill under a copy, with no fault at all. That was weighed and not built: the loss takes a dead disk as well, spares the loser's own blocks, and is reported.
 [S9](S09-a-waiting-copy-fills-the-disk.md) is the same choice on the node that refuses.
+An independent review found a way out of that choice: reserve the copy's room when it is made, at the `resolve`. That was not built.
+[T134](T134-a-copy-shrinks-onto-a-rotten-block.md) is open too.
 
 ## Tests
 

@@ -19,10 +19,11 @@ Letting the loser keep the copy would spare the seller. That was not built, sinc
 
 Handing the copy over to the node with room, or else to the standby, was built (`experiments/copy-custody.patch`). The seller then sold through the cut, but a rollback could leave the copy whole on neither node ([N490](N490-a-rolled-back-keeper-gives-up-its-copy.md)), so it was taken out.
 
-## What no pair can avoid
+## What is left
 
 Both disks are full, and the link is cut. In one run only `a` is asked for sales, in another only `b`, and in a third both. Each node cannot tell its own run from the third. If each sold on in its own, both would in the third, and neither would keep the copy.
-So one of them must refuse sales. Which one could be chosen better than by name, and that part is open.
+So one of them must refuse sales. Which one could be chosen better than by name.
+An independent review found a way out of that choice: reserve the copy's room when it is made, at the `resolve`. That was not built.
 
 ## Tests
 

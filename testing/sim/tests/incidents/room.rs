@@ -405,6 +405,29 @@ fn a_shrunk_copy_gives_up_no_more_once_there_is_room() {
     assert_eq!(pair.read_copy(B, copy, 31), losers[31]);
 }
 
+/// Open: what is left of K10.
+#[test]
+#[should_panic = "the copy has holes"]
+fn a_copy_outlasts_a_full_disk_and_a_dead_one() {
+    let (mut pair, ..) = with_a_copy(17);
+    pair.empty_disk(A);
+    pair.run_for(millis(3000));
+    overwrite_on_a_full_disk(&mut pair, B);
+    assert_eq!(only_copy(&pair, B).unreadable_blocks, 0, "the copy has holes");
+}
+
+/// Open: what is left of K18.
+#[test]
+#[should_panic = "all of the replica has gone"]
+fn one_sale_costs_a_full_disk_only_a_part_of_its_replica() {
+    let mut pair = full_beside_a_replica(B);
+    assert!((101..400).any(|block| {
+        pair.write(B, block);
+        noticed(&mut pair, is_given_up)
+    }));
+    assert!(copies(&pair, B).iter().any(|it| it.replica), "all of the replica has gone");
+}
+
 /// Open: T134.
 #[test]
 #[should_panic = "neither node has it"]
