@@ -156,7 +156,6 @@ impl Saving {
 
     /// No save covers the writes so far. It must not go on naming any that may now be dropped.
     pub(crate) fn uncover(&mut self, through: Ticket) {
-        self.vouching = Default::default();
         self.is_save_due |= self.covering.forget(through) || self.trails_until.is_some();
     }
 

@@ -145,3 +145,38 @@ fn a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_flipped_bit() {
     restart(&mut pair);
     assert!(pair.try_read(A, Export::Volume, 0).is_err());
 }
+
+/// T140. The data disk may go out between the sale's commit and the one that would vouch for it.
+#[test]
+fn a_sale_that_nothing_vouches_for_is_not_answered_as_its_disk_goes_out() {
+    let faults: [fn(&mut Pair); 3] =
+        [|it| it.hang_disk(A, true), |it| it.fail_disk(A, Some(0)), |it| it.refuse_on_disk(A, 100)];
+    for (micros, fault) in (0..3000).step_by(100).flat_map(|at| faults.map(|it| (at, it))) {
+        let (mut pair, _) = alone(0, false);
+        pair.hang_memo(A, true);
+        pair.write(A, 1);
+        let sale = pair.begin_write(A, 0);
+        pair.run_for(std::time::Duration::from_micros(micros));
+        fault(&mut pair);
+        pair.run_for(millis(8000));
+        if pair.take_outcome(sale).is_some_and(|it| it.is_ok()) {
+            pair.lose_power_and_all_in_flight(A);
+            mend_disks(&mut pair);
+            let data = pair.last_logged_data(A).unwrap();
+            pair.flip_bit_in_log(A, data);
+            restart(&mut pair);
+            assert!(pair.try_read(A, Export::Volume, 0).is_err());
+        } else {
+            mend_disks(&mut pair);
+            pair.heal_and_settle();
+            pair.write(A, 2);
+        }
+    }
+}
+
+fn mend_disks(pair: &mut Pair) {
+    pair.hang_disk(A, false);
+    pair.fail_disk(A, None);
+    pair.limit_disk(A, None);
+    pair.hang_memo(A, false);
+}
