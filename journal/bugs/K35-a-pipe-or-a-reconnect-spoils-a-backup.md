@@ -27,9 +27,16 @@ old, and refusing a process that is older than the daemon shuts such a server ou
 
 ## Test
 
-`a_backup_that_reconnects_is_not_torn`, which failed before, `a_restart_fails_one_further_backup_of_a_program`,
+`a_backup_that_reconnects_is_not_torn`, which failed before, `a_restart_fails_each_retry_of_a_programs_backup`,
 `each_recipe_gives_the_volume` and `the_manuals_check_fails_on_a_chain_that_a_pipe_has_spoilt`.
 
 ## Cost
 
-The check reads the whole volume. A program that begins its broken backup anew fails once more.
+The check reads the whole volume. A program that begins its broken backup anew fails for two minutes, and so does
+any backup from a remote client's address.
+
+## What an independent test of the fix found
+
+At first only one connection failed. nbdkit's retry filter got through with its second, a probe used the note up, and a
+remote `nbdcopy` renewed it with each failure. Now the note ends two minutes after the first error. A reconnection while
+the old connection still seems open looks like a second backup, and is not caught.

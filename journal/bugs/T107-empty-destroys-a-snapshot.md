@@ -26,3 +26,8 @@ The command refuses, and names the snapshots to export and release first.
 ## Cost
 
 That refusal.
+
+## What an independent test of the fix found
+
+The peer could give a snapshot up during the prompt, so the command looks again after it. It does not look while the
+peer reads its volume.

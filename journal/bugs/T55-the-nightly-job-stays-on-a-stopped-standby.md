@@ -40,3 +40,8 @@ So does one beside a running 0.2.0. A firewall that rejects, rather than drops, 
 stopped standby behind one still gives a new file, with a warning.
 So does one whose peer has sold and then stopped. To this node, that looks like the cold backup of a level pair, which
 O11 promises. `a_stopped_standby_gives_no_backup_while_the_seller_is_down_too` is expected to fail.
+
+## What an independent test of the fix found
+
+A seller that had since been given an empty or old disk, or that had only promoted, said that it had written nothing.
+Both count now.

@@ -33,3 +33,8 @@ In the store, those settings would go back with a restored disk.
 ## Cost
 
 One more small file, and two syncs for each change. An entry made at a start has no asker.
+
+## What an independent test of the fix found
+
+A change on a node that had last run 0.2.0 was not logged, and its undoing passed for a repeat. The command now notes the
+settings first, and a repeat needs the same old value too.

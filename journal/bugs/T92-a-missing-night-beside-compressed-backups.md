@@ -26,3 +26,8 @@ One list of endings of compression and encryption is taken off every name, for b
 ## Cost
 
 Any other ending needs `--backing`.
+
+## What an independent test of the fix found
+
+An ending that was not on the list hid the other backups too, and the export named a base that had never existed. Such a
+file now counts as another backup, so that export fails.

@@ -212,6 +212,10 @@ fn a_stopped_node_gives_a_new_file_unless_its_running_peer_has_newer_writes() {
     fs::remove_file(&image).unwrap();
     Record::written(&pair.a, 10..11);
     assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "has newer writes");
+    pair.a.stop();
+    fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    pair.a.start();
+    assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "has newer writes");
     assert!(!image.exists());
 }
 

@@ -379,7 +379,7 @@ fn a_reader_does_not_make_a_former_seller_give_backups() {
 fn a_missing_night_is_seen_beside_compressed_backups_and_its_own_log() {
     let depot = Depot::new();
     depot.run(&format!("{MONDAY}; zstd -q --rm mon.img; a snapshot tue")).ok();
-    for before in ["true", "touch tue.qcow2.log"] {
+    for before in ["true", "mv mon.img.zst mon.img.zst.aa", "touch tue.qcow2.log"] {
         let export = depot.run(&format!("{before}; a export --since tue wed.qcow2"));
         assert_mentions(&export.refused(), "may never have been made");
     }
@@ -432,7 +432,7 @@ fn a_snapshots_reader_that_reconnects_gets_no_later_one_of_that_name() {
 }
 
 #[test]
-fn a_restart_fails_one_further_backup_of_a_program_and_none_of_the_same_snapshot() {
+fn a_restart_fails_each_retry_of_a_programs_backup_and_none_of_the_same_snapshot() {
     let pair = depot().start();
     pair.a.run("snapshot", &["s"]).ok();
     let mut reader = Qemu::reading(&pair.a, "depot@s");
@@ -442,9 +442,8 @@ fn a_restart_fails_one_further_backup_of_a_program_and_none_of_the_same_snapshot
     pair.a.start();
     pair.wait_for("connected");
     assert!(reader.dump_start().contains("00 00"));
-    for is_sound in [false, true] {
-        assert_eq!(open_now(&pair.a).unwrap().read(0, 512).is_ok(), is_sound);
-    }
+    drop(open_now(&pair.a).unwrap());
+    (0..3).for_each(|_| assert!(open_now(&pair.a).unwrap().read(0, 512).is_err()));
 }
 
 fn wait_until_noted(node: &Node, export: &str) {

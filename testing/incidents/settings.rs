@@ -143,6 +143,8 @@ fn a_change_while_the_daemon_is_stopped_is_audited_once_at_its_next_start() {
     let (a, audited) = (&pair.a, pair.a.settings.dir.join("audited"));
     a.stop();
     let before = fs::read(&audited).unwrap_or_default();
+    // As 0.2.0 leaves it.
+    fs::remove_file(&audited).unwrap();
     a.run("set", &["reserve=5%"]).ok();
     for restart in 0..3 {
         a.start();

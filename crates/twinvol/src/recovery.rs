@@ -203,18 +203,25 @@ pub(super) fn empty(directory: &Directory, consent: &Consent) -> Result<()> {
          one disk only, and {node} serves nothing without the link.\n  A client that still \
          holds the old volume is disconnected and fenced."
     );
+    check_no_lone_snapshot(directory)?;
+    confirm(&consequences, consent.yes)?;
+    check_no_lone_snapshot(directory)?;
+    client::ask(directory, &Query::Empty)?;
+    if consent.json {
+        return print_json(&json!({ "emptied": true }));
+    }
+    say!("Emptied. `twinvol status --watch` shows how far it is filled.");
+    Ok(())
+}
+
+fn check_no_lone_snapshot(directory: &Directory) -> Result<()> {
+    let report = Connection::require(directory)?.report()?;
     let only_here = report.snapshots.iter().filter(|it| it.on_one_disk && it.complete);
     let only_here = Vec::from_iter(only_here.map(|it| it.name.as_str())).join(", ");
     ensure!(
         only_here.is_empty(),
         "the other node may lack these snapshots, so `twinvol export` and `twinvol release` them first: {only_here}"
     );
-    confirm(&consequences, consent.yes)?;
-    client::ask(directory, &Query::Empty)?;
-    if consent.json {
-        return print_json(&json!({ "emptied": true }));
-    }
-    say!("Emptied. `twinvol status --watch` shows how far it is filled.");
     Ok(())
 }
 

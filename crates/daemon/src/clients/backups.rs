@@ -1,7 +1,7 @@
 //! Keeps a tool that reconnects from mixing two moments in one backup.
 //!
 //! NBD does not tell a reconnection from a new backup. So after a backup's connection has *broken*, that
-//! client's next one to the same name fails its reads, unless it is of the same snapshot. A refusal would
+//! client's next ones to the same name fail their reads, unless they are of the same snapshot. A refusal would
 //! not do: QEMU would try again, and nothing would show when it had given up.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,8 @@ use twinvol_mirror::{Client, ClientId, Export};
 const MOST_BROKEN: usize = 64;
 /// An address, unlike a process, is also that of the next night's backup.
 const ADDRESS_SECONDS: u64 = 3600;
+/// From its first error. nbdkit's retries take half of this.
+const RETRY_SECONDS: u64 = 120;
 
 pub(crate) struct Backups {
     open: BTreeMap<ClientId, OpenBackup>,
@@ -40,21 +42,37 @@ impl Backups {
     /// False if this may continue a backup of another moment.
     pub(super) fn begin(&mut self, id: ClientId, who: &Client, name: &str, export: Export) -> bool {
         let now = unix_time().as_secs();
-        let is_recent = |at: u64| now.abs_diff(at) < ADDRESS_SECONDS;
-        self.broken.retain(|it| it.is_process || it.broken_unix_seconds.is_some_and(is_recent));
+        self.broken.retain(|it| {
+            it.until_unix_seconds.is_none_or(|it| (now..=now + ADDRESS_SECONDS).contains(&it))
+        });
         let snapshot = if let Export::Copy(id) = export { Some(id.0) } else { None };
-        let earlier = self.broken.iter().position(|it| it.client == who.key && it.export == name);
-        let earlier = earlier.map(|at| self.broken.remove(at).snapshot);
+        let is_its = |it: &OpenBackup| it.client == who.key && it.export == name;
+        self.broken.retain(|it| !(is_its(it) && snapshot.is_some() && it.snapshot == snapshot));
+        if self.broken.iter().any(is_its) {
+            return false;
+        }
         let backup = OpenBackup {
             client: who.key.clone(),
             is_process: who.is_process,
             export: name.into(),
-            snapshot: earlier.unwrap_or(snapshot),
-            broken_unix_seconds: None,
+            snapshot,
+            until_unix_seconds: None,
         };
         self.open.insert(id, backup);
         self.save();
-        earlier.is_none_or(|it| it.is_some() && it == snapshot)
+        true
+    }
+
+    /// Such a backup has been given an error.
+    pub(super) fn fail(&mut self, who: &Client, name: &str) {
+        let until = unix_time().as_secs() + RETRY_SECONDS;
+        let its = self.broken.iter_mut().filter(|it| it.client == who.key && it.export == name);
+        let later = its.filter(|it| it.until_unix_seconds.is_none_or(|it| it > until));
+        let mut has_changed = false;
+        later.for_each(|it| (it.until_unix_seconds, has_changed) = (Some(until), true));
+        if has_changed {
+            self.save();
+        }
     }
 
     pub(super) fn end(&mut self, id: ClientId, is_finished: bool) {
@@ -66,7 +84,9 @@ impl Backups {
     }
 
     fn note_broken(&mut self, mut backup: OpenBackup) {
-        backup.broken_unix_seconds.get_or_insert(unix_time().as_secs());
+        if !backup.is_process {
+            backup.until_unix_seconds.get_or_insert(unix_time().as_secs() + ADDRESS_SECONDS);
+        }
         self.broken.push(backup);
         self.broken.drain(..self.broken.len().saturating_sub(MOST_BROKEN));
     }

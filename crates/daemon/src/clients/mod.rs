@@ -338,6 +338,9 @@ impl Clients {
         let serial = client.serial;
         let submitted =
             |reply_to, operation| Submitted { key, serial, reply_to, load, operation, since: now };
+        if let (true, Some(who), Some(name)) = (client.may_be_torn, &client.who, &client.backup) {
+            self.backups.fail(who, name);
+        }
         if client.may_be_torn
             || client.edition != exports::edition(node, export)
             || !client.contexts.can_answer(&command)

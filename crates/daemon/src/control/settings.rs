@@ -10,7 +10,6 @@ use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys};
 use twinvol_host::directory::invitation::Invitation;
-use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::Settings;
 use twinvol_mirror::{Act, Asker};
 
@@ -18,13 +17,6 @@ use crate::handle::{Call, Handle};
 use crate::link::Routes;
 use crate::listening;
 use crate::machine::Machine;
-
-/// All of which a change is audited.
-fn values(settings: &Settings, key: PublicKey) -> Result<Values> {
-    let mut values = settings.values()?;
-    values.insert("key".into(), key.to_string());
-    Ok(values)
-}
 
 pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) -> Result<()> {
     // Held throughout, or an older reading could be taken up after a newer one.
@@ -46,7 +38,7 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
             Settings { trusted_keys, operators, ..in_effect.0.clone() }
         }
     };
-    let (old, new) = (values(&in_effect.0, in_effect.1)?, values(&settings, key.public())?);
+    let (old, new) = (in_effect.0.values_with(in_effect.1)?, settings.values_with(key.public())?);
     *in_effect = (settings, key.public());
     audit_changes(handle, &old, new, asker).and(outcome)
 }
@@ -70,7 +62,7 @@ fn audit_changes(handle: &Handle, old: &Values, new: Values, asker: Option<&Aske
 /// The event loop does not run yet. No later change is audited before these.
 pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
     let in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    let new = values(&in_effect.0, in_effect.1)?;
+    let new = in_effect.0.values_with(in_effect.1)?;
     match handle.directory.audited_values() {
         // A full disk must not stop the start.
         None => drop(handle.directory.set_audited_values(&new)),

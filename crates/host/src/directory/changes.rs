@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item, Value};
 
+use super::keys::PublicKey;
 use super::settings::{NbdAddress, Settings};
 use super::{AUDITED, Directory, SETTINGS};
 
@@ -122,6 +123,13 @@ pub fn check_for_afar(assignments: &[Assignment]) -> Result<()> {
 }
 
 impl Settings {
+    /// All of which a change is audited.
+    pub fn values_with(&self, key: PublicKey) -> Result<Values> {
+        let mut values = self.values()?;
+        values.insert("key".into(), key.to_string());
+        Ok(values)
+    }
+
     pub fn values(&self) -> Result<Values> {
         let spell = |item: &Item| item.as_str().map_or(item.to_string().trim().into(), Into::into);
         let document = toml_edit::ser::to_document(self)?;
@@ -166,6 +174,14 @@ impl Directory {
 
     pub fn set_audited_values(&self, values: &Values) -> Result<()> {
         self.replace(AUDITED, &toml_edit::ser::to_string(values)?, 0o600)
+    }
+
+    /// Before a change on a node that has run only under 0.2.0.
+    pub(super) fn note_values_once(&self) -> Result<()> {
+        if !self.audit_log().exists() || self.audited_values().is_some() {
+            return Ok(());
+        }
+        self.set_audited_values(&self.settings()?.values_with(self.key()?.public())?)
     }
 
     /// What the settings would be.

@@ -402,6 +402,7 @@ impl Directory {
             lock_within(&directory, DISK_PATIENCE)?,
             "another command is changing the settings in {path}; try again once it has finished"
         );
+        let _or_the_change_may_mend_them = self.note_values_once();
         Ok(directory)
     }
 

@@ -15,7 +15,8 @@ pub struct OpenBackup {
     pub export: String,
     /// The id of the snapshot that had this name.
     pub snapshot: Option<u32>,
-    pub broken_unix_seconds: Option<u64>,
+    /// When it is forgotten, once its connection has broken.
+    pub until_unix_seconds: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -19,8 +19,8 @@ pub struct Logged {
     settlements: BTreeMap<String, Act>,
     /// By their ids, the latest names of the snapshots that have not been released.
     snapshots: BTreeMap<String, String>,
-    /// The latest value of each that has changed.
-    settings: BTreeMap<String, Option<String>>,
+    /// The latest change of each.
+    settings: BTreeMap<String, [Option<String>; 2]>,
 }
 
 impl Logged {
@@ -48,9 +48,10 @@ impl Logged {
             Act::Grow { asker, size_bytes, .. } => {
                 return self.sizes_bytes.insert(*size_bytes) || asker.is_some();
             }
-            Act::Setting { asker, key, new, .. } => {
-                let last = self.settings.insert(key.clone(), new.clone());
-                return last.as_ref() != Some(new) || asker.is_some();
+            Act::Setting { asker, key, old, new } => {
+                let change = [old.clone(), new.clone()];
+                return self.settings.insert(key.clone(), change.clone()) != Some(change)
+                    || asker.is_some();
             }
             Act::Settle { copy, .. } => {
                 return self.settlements.insert(copy.clone(), act.clone()).as_ref() != Some(act);

@@ -108,8 +108,8 @@ pub(super) fn is_at_hand(file: &Path, label: &Label) -> bool {
 
 fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
     const ENDINGS: [&str; 3] = [".qcow2", ".img", ".raw"];
-    const PACKINGS: [&str; 11] =
-        ["zst", "gz", "xz", "bz2", "lz4", "lzo", "zip", "7z", "gpg", "age", "enc"];
+    const PACKINGS: [&str; 12] =
+        ["zst", "zstd", "gz", "xz", "bz2", "lz4", "lzo", "zip", "7z", "gpg", "age", "enc"];
     let file = &image.args.file;
     // It may have been backed up before it met its namesake.
     let first_name = snapshot.split('~').next().unwrap_or(snapshot);
@@ -130,8 +130,14 @@ fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
     if let Some(found) = newest.or_else(|| likely.iter().find(|it| others.contains(it))) {
         return Ok(found.clone());
     }
+    let own = file.file_name().unwrap_or_default().to_string_lossy() + ".";
+    let is_backup = |name: &String| {
+        ENDINGS.iter().any(|it| format!("{name}.").contains(&format!("{it}.")))
+            && !name.contains(".partial-")
+            && !name.starts_with(&*own)
+    };
     ensure!(
-        image.is_stream() || !others.iter().any(|name| ENDINGS.iter().any(|it| name.ends_with(it))),
+        image.is_stream() || !others.iter().any(is_backup),
         "other backups are beside {}, but that of {snapshot} is not, so it may never have been made; \
          {REMEDY}",
         file.display()
