@@ -1,6 +1,7 @@
 //! An exclusive volume takes one program's writes, also among the clients of one node.
 
 use std::fs;
+use std::time::Duration;
 
 use twinvol_rig::nbd::Address;
 use twinvol_rig::{Builder, Link, Node, Output, PATIENCE, Pair, Side, run};
@@ -215,4 +216,21 @@ fn a_fenced_client_that_is_known_by_its_user_stays_fenced_when_it_drops_root() {
     node.start();
     node.wait_for("connected");
     assert_stays_fenced(&node, "os.setuid(65534)");
+}
+
+#[test]
+fn a_daemon_that_has_no_descriptor_for_a_look_at_a_client_does_not_take_it_for_another() {
+    for builder in [exclusive(), exclusive().nbd_over_tcp()] {
+        let pair = builder.start();
+        let mut holder = pair.a.client();
+        holder.write(0, b"sale").unwrap();
+        pair.a.run("hold", &["--release", "--yes"]).ok();
+        tool("prlimit", &["--nofile=200", "--pid", &pair.a.pid().unwrap().to_string()]);
+        let open = |name| pair.a.connect(&pair.a.settings.nbd.export(name), Duration::from_secs(2));
+        let mut readers = Vec::from_iter(std::iter::from_fn(|| open("depot.ro").ok()));
+        for _ in 0..4 {
+            readers.pop();
+            assert!(open("depot").is_err(), "a fenced client is let in");
+        }
+    }
 }

@@ -84,7 +84,8 @@ impl Departures {
             return true;
         }
         self.watched.remove(key);
-        let Some(heir) = nbd_clients(&self.boot_id, key).next() else { return false };
+        let found = process::surely(|| nbd_clients(&self.boot_id, key).next());
+        let Ok(Some(heir)) = found else { return found.is_err() };
         self.watched.extend(watch(pid_of(&heir), registry).map(|watch| (key.to_owned(), watch)));
         self.heirs.insert(key.to_owned(), heir);
         true

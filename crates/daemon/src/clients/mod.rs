@@ -185,7 +185,10 @@ impl Clients {
         self.accept(now, registry);
         while let Some(((key, serial), who)) = self.names.next_found() {
             if self.activate(key).is_some_and(|it| it.serial == serial && it.is_unnamed()) {
-                self.introduce(key, who);
+                match who {
+                    Ok(who) => self.introduce(key, who),
+                    Err(error) => self.close(now, key, Some(error)),
+                }
             }
         }
         self.quota.freed = false;

@@ -34,7 +34,7 @@ pub(super) struct Names {
     machine: Arc<Machine>,
     /// Each holds the `machine`, which so counts them.
     searches: OnCall<(Arc<Machine>, Search)>,
-    found: Receiver<(Connection, Client)>,
+    found: Receiver<(Connection, io::Result<Client>)>,
 }
 
 /// Its place in the table, and its serial number.
@@ -62,8 +62,11 @@ impl Names {
             Arc::new(Machine { boot_id: process::boot_id(), users: process::user_names() });
         let ((results, found), mut last_pid) = (mpsc::channel(), None);
         let searches =
-            OnCall::new(apart, "names", move |(machine, search): (Arc<Machine>, _), _| {
-                let _the_loop_has_ended = results.send(machine.search(search, &mut last_pid));
+            OnCall::new(apart, "names", move |(machine, search): (Arc<Machine>, Search), _| {
+                let _the_loop_has_ended = results.send((
+                    search.connection,
+                    process::surely(|| machine.search(search, &mut last_pid)),
+                ));
                 let _ = waker.wake();
             });
         Names { machine, searches, found }
@@ -78,7 +81,7 @@ impl Names {
     ) -> io::Result<Option<Client>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
-            return self.machine.unix_peer(socket, manner).map(Some);
+            return process::surely(|| self.machine.unix_peer(socket, manner))?.map(Some);
         };
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
         let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
@@ -103,7 +106,7 @@ impl Names {
         process.and_then(|it| self.machine.forkers(&it).pop()).unwrap_or_else(|| key.to_owned())
     }
 
-    pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
+    pub(super) fn next_found(&self) -> Option<(Connection, io::Result<Client>)> {
         self.found.try_recv().ok()
     }
 }
@@ -233,18 +236,15 @@ impl Machine {
         Ok(client)
     }
 
-    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
-        let Search { connection, theirs, ours, address, manner } = search;
-        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
+    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> Client {
+        let Search { theirs, ours, address, manner, .. } = search;
+        let Ok(end) = TcpEnd::at(theirs, ours) else { return address };
         if let Some(owner) = end.owner(*last_pid) {
-            return (
-                connection,
-                self.process(*last_pid.insert(owner.pid), Some(owner), end.uid, manner),
-            );
+            return self.process(*last_pid.insert(owner.pid), Some(owner), end.uid, manner);
         }
         let prefix = format!("{} ", address.key);
         let name = format!("{} ({})", address.name, self.user(end.uid));
-        (connection, by_user(&prefix, end.uid, name, end.control_group, manner))
+        by_user(&prefix, end.uid, name, end.control_group, manner)
     }
 }
 

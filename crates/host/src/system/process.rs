@@ -1,5 +1,6 @@
 //! Which process on this machine is at the other end of a socket.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::fs;
 use std::io;
@@ -12,6 +13,27 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink};
 use rustix::process::Pid;
 use socket2::Socket;
+
+thread_local! {
+    static SHORTAGE: Cell<Option<Errno>> = const { Cell::new(None) };
+}
+
+/// What cannot be read here passes for hidden or gone. This fails instead, if any part of `look` has
+/// lacked a descriptor or memory.
+pub fn surely<T>(look: impl FnOnce() -> T) -> io::Result<T> {
+    SHORTAGE.set(None);
+    let seen = look();
+    SHORTAGE.get().map_or(Ok(seen), |it| Err(it.into()))
+}
+
+fn noted<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<T> {
+    result.map_err(Into::into).inspect_err(|error| {
+        let errno = Errno::from_io_error(error);
+        if let Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS) = errno {
+            SHORTAGE.set(errno);
+        }
+    })
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Process {
@@ -39,8 +61,8 @@ impl Process {
 
     /// Its user and its command line. `None` once it has ended.
     pub fn invocation(&self) -> Option<(u32, Vec<u8>)> {
-        let line = fs::read(format!("/proc/{}/cmdline", self.pid)).ok()?;
-        let uid = fs::metadata(format!("/proc/{}", self.pid)).ok()?.uid();
+        let line = noted(fs::read(format!("/proc/{}/cmdline", self.pid))).ok()?;
+        let uid = noted(fs::metadata(format!("/proc/{}", self.pid))).ok()?.uid();
         (!line.is_empty()).then_some((uid, line))
     }
 
@@ -55,7 +77,7 @@ impl Process {
     }
 
     fn read(pid: u32) -> io::Result<Process> {
-        let stat = fs::read(format!("/proc/{pid}/stat"))?;
+        let stat = noted(fs::read(format!("/proc/{pid}/stat")))?;
         Process::parse(pid, &String::from_utf8_lossy(&stat))
             .ok_or(io::ErrorKind::InvalidData.into())
     }
@@ -122,7 +144,7 @@ impl UnixPeer {
     /// Tells that process from all others since the boot, in any namespace. It needs Linux 6.9.
     pub fn serial_number(socket: &Socket) -> Option<u64> {
         const PID_FS_MAGIC: rustix::fs::FsWord = 0x5049_4446;
-        let pidfd = getsockopt(socket, sockopt::PeerPidfd).ok()?;
+        let pidfd = noted(getsockopt(socket, sockopt::PeerPidfd)).ok()?;
         let has_own_inode = rustix::fs::fstatfs(&pidfd).ok()?.f_type == PID_FS_MAGIC;
         has_own_inode.then_some(rustix::fs::fstat(&pidfd).ok()?.st_ino)
     }
@@ -168,12 +190,12 @@ impl TcpEnd {
         request.put_u32_ne(0); // On any interface,
         request.put_u64_ne(u64::MAX); // and with any cookie.
 
-        let kernel = rustix::net::socket(
+        let kernel = noted(rustix::net::socket(
             AddressFamily::NETLINK,
             SocketType::DGRAM,
             Some(netlink::SOCK_DIAG),
-        )?;
-        rustix::net::send(&kernel, &request, SendFlags::empty())?;
+        ))?;
+        noted(rustix::net::send(&kernel, &request, SendFlags::empty()))?;
         let mut reply = [0; 512];
         rustix::net::recv(&kernel, &mut reply, RecvFlags::DONTWAIT)?;
         if reply[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
@@ -202,8 +224,9 @@ impl TcpEnd {
 
     fn is_open_in(&self, pid: u32) -> bool {
         let (files, name) = (format!("/proc/{pid}/fd"), format!("socket:[{}]", self.inode));
-        let is_it =
-            |fd| fs::read_link(format!("{files}/{fd}")).is_ok_and(|it| it.as_os_str() == &*name);
+        let is_it = |fd| {
+            noted(fs::read_link(format!("{files}/{fd}"))).is_ok_and(|it| it.as_os_str() == &*name)
+        };
         newest_first(&files).into_iter().any(is_it)
     }
 }
@@ -222,7 +245,7 @@ fn attribute<const N: usize>(mut all: &[u8], kind: u16) -> Option<[u8; N]> {
 
 /// The numbered entries of a directory in `/proc`. A higher number is newer, as a rule.
 fn newest_first(directory: &str) -> Vec<u32> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries = noted(fs::read_dir(directory)).into_iter().flatten().flatten();
     let mut numbers =
         Vec::from_iter(entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok()));
     numbers.sort_unstable_by_key(|&number| std::cmp::Reverse(number));
