@@ -1,6 +1,6 @@
 # T72: A large read through the peer splits the pair
 
-Status: open
+Status: fixed
 Found by: an independent test of the core.
 
 ## How it showed
@@ -9,12 +9,24 @@ At 20 Mbit/s, one read of 32 MiB on a node with a new disk caused 32 splits in 6
 
 ## Cause
 
-The answer is one message, ahead of the mirrored writes.
+The answer was one message, ahead of the mirrored writes.
+
+## Why the checks missed it
+
+Their reads over narrow links were small.
 
 ## Fix
 
-None has been tried. Forwarding it in pieces would have to keep the read of one moment.
+A read of over 1 MiB goes to the peer in pieces of 256 KiB, one after another. Each block is still read whole, which is all that a write promises.
+
+## What else was tried
+
+To count the peer's time anew for each piece. A node that could serve alone then waited on a narrow link for minutes.
 
 ## Test
 
-T72 in `testing/open-bugs/scripts.txt`, expected to fail.
+T72 in `testing/open-bugs/fixed.txt`.
+
+## Cost
+
+A round trip for each piece. Such a read may show only a part of a write that is made meanwhile.

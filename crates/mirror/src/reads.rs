@@ -32,6 +32,9 @@ const MAX_EXTENTS: usize = 2048;
 const SURVEYS_PER_TURN: usize = 2;
 /// No further read goes to the peer while so much is awaited. Its sales queue behind the answers.
 const MOST_FORWARDED_BYTES: usize = 4 << 20;
+/// For the same reason, a longer read goes there in pieces, one after another.
+const LONG_BYTES: usize = 1 << 20;
+const PIECE_BYTES: u64 = 256 << 10;
 
 #[derive(PartialEq, Eq)]
 pub(crate) enum Wants {
@@ -73,6 +76,13 @@ struct Started {
     result: Option<Result<Reply, RequestError>>,
 }
 
+/// How far the peer has answered a read.
+#[derive(Default)]
+struct Gathered {
+    parts: Vec<Bytes>,
+    bytes: u32,
+}
+
 struct PeersAnswer {
     token: u64,
     result: Result<Reply, RequestError>,
@@ -89,6 +99,8 @@ pub(crate) struct Reads {
     /// Both by token.
     on_disk: BTreeMap<u64, Started>,
     forwarded: BTreeMap<u64, Read>,
+    /// For each of `forwarded`.
+    gathered: BTreeMap<u64, Gathered>,
     tokens: u64,
     /// Those of `forwarded` that wait only for the map.
     answers: Vec<PeersAnswer>,
@@ -118,11 +130,19 @@ impl Read {
         if self.wants == Wants::Data { self.length as usize } else { 0 }
     }
 
+    /// The offset and the length that the peer is asked for next.
+    fn piece(&self, gathered: &Gathered) -> (u64, u32) {
+        let (offset, left) =
+            (self.offset + u64::from(gathered.bytes), self.length - gathered.bytes);
+        let most = u32::try_from(PIECE_BYTES - offset % PIECE_BYTES).expect("a piece is small");
+        (offset, if self.bytes() > LONG_BYTES { left.min(most) } else { left })
+    }
+
     /// Whether the result is one that the peer could rightly have given.
-    fn fits(&self, reply: &Reply) -> bool {
+    fn fits(&self, reply: &Reply, gathered: &Gathered) -> bool {
         match (reply, &self.wants) {
             (Reply::Data(parts), Wants::Data) => {
-                parts.iter().map(Bytes::len).sum::<usize>() == self.length as usize
+                parts.iter().map(Bytes::len).sum::<usize>() == self.piece(gathered).1 as usize
             }
             (Reply::Extents(extents), Wants::Extents) => {
                 let length: u64 = extents.iter().map(|extent| u64::from(extent.length)).sum();
@@ -307,8 +327,13 @@ impl Reads {
     }
 
     fn forward(&mut self, out: &mut Out, read: Read) {
+        self.forward_piece(out, read, Gathered::default());
+    }
+
+    fn forward_piece(&mut self, out: &mut Out, read: Read, gathered: Gathered) {
         self.tokens += 1;
-        let Read { offset, length, .. } = read;
+        let (offset, length) = read.piece(&gathered);
+        self.gathered.insert(self.tokens, gathered);
         let export =
             twins::Export(if let Export::Copy(id) = read.export { Some(id) } else { None });
         let (token, extents) = (self.tokens, read.wants == Wants::Extents);
@@ -323,7 +348,7 @@ impl Reads {
         is_changed: bool,
     ) -> Result<(), LinkLoss> {
         let read = self.forwarded.get(&token).ok_or(LinkLoss::BadMessage)?;
-        require(result.as_ref().ok().is_none_or(|reply| read.fits(reply)))?;
+        require(result.as_ref().ok().is_none_or(|reply| read.fits(reply, &self.gathered[&token])))?;
         require(self.answers.iter().all(|it| it.token != token))?;
         // The peer may have yet to hear of a copy that this node lists.
         let result = result.map_err(|it| {
@@ -348,9 +373,20 @@ impl Reads {
                 };
                 self.ahead.extend(read.origin.client().filter(|_| is_newer));
             }
-            let read = self.forwarded.remove(&answer.token).expect("it was just seen");
-            read.reply(out, answer.result, false);
+            self.gather(out, answer);
         }
+    }
+
+    fn gather(&mut self, out: &mut Out, PeersAnswer { token, result, .. }: PeersAnswer) {
+        let (read, mut gathered) =
+            self.forwarded.remove(&token).zip(self.gathered.remove(&token)).expect("it is awaited");
+        let Ok(Reply::Data(parts)) = result else { return read.reply(out, result, false) };
+        gathered.bytes += read.piece(&gathered).1;
+        gathered.parts.extend(parts);
+        if gathered.bytes == read.length {
+            return read.reply(out, Ok(Reply::Data(gathered.parts)), false);
+        }
+        self.forward_piece(out, read, gathered);
     }
 
     /// False if that makes more generations than any one session writes in.
@@ -483,6 +519,7 @@ impl Reads {
     /// The session has ended.
     pub(crate) fn interrupt(&mut self, out: &mut Out) {
         self.restart();
+        self.gathered.clear();
         self.answers.clear();
         self.waiting.retain(|read| read.origin.token().is_none());
         for read in std::mem::take(&mut self.forwarded).into_values() {
