@@ -150,6 +150,20 @@ fn health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors() {
 }
 
 #[test]
+fn health_keeps_warning_of_lost_packets_while_two_writers_pause_between_sales() {
+    let pair = depot().cuttable().size_bytes(16 * MIB).config("link_timeout = '5s'").start();
+    let mut clients = pair.nodes().map(|it| it.client());
+    let mut sell = || {
+        clients.iter_mut().for_each(|it| it.write(MIB, &[1; 4096]).unwrap());
+        std::thread::sleep(Duration::from_millis(300));
+        pair.nodes().iter().all(|it| it.status()["findings"].to_string().contains("PEER_"))
+    };
+    pair.link().lose(10);
+    twinvol_rig::wait_until("both nodes warn", &mut sell);
+    assert!((0..40).all(|_| sell()), "health is OK on a lossy link");
+}
+
+#[test]
 fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
     let pair = depot().cuttable().start();
     let mut record = Record::default();

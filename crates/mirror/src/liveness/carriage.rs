@@ -15,6 +15,10 @@ const LONGEST_GAP: Duration = Duration::from_millis(12);
 /// A link is lossy if it has had to make good a loss so many times within this time.
 const LOSSES: usize = 3;
 const LOSSES_COUNT_FOR: Duration = Duration::from_millis(1200);
+/// A link with little traffic loses fewer. Health also warns of so many within this time, while they go on.
+const RARE_LOSSES: usize = 5;
+const RARE_LOSSES_COUNT_FOR: Duration = Duration::from_secs(20);
+const RARE_LOSSES_END_AFTER: Duration = Duration::from_secs(4);
 const LOSS_IS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub(crate) struct Carriage {
     gap_since: Option<Duration>,
     /// Until when each of the latest losses counts, the oldest first.
     losses: [Duration; LOSSES],
+    /// The same for [`Self::keeps_losing`], on this link alone.
+    rare_losses: [Duration; RARE_LOSSES],
     /// Some of the awaited bytes have come late, and ahead of the rest. A kernel that has merely put
     /// off its acknowledgement gives it for all at once.
     is_trickling: bool,
@@ -112,6 +118,8 @@ impl Carriage {
     fn count_loss(&mut self, now: Duration) {
         self.losses[0] = now + LOSSES_COUNT_FOR;
         self.losses.rotate_left(1);
+        self.rare_losses[0] = now + RARE_LOSSES_COUNT_FOR;
+        self.rare_losses.rotate_left(1);
     }
 
     pub(super) fn has_gap(&self) -> bool {
@@ -133,6 +141,11 @@ impl Carriage {
 
     pub(crate) fn is_lossy(&self, now: Duration) -> bool {
         now < self.losses[0]
+    }
+
+    pub(crate) fn keeps_losing(&self, now: Duration) -> bool {
+        let [first, .., last] = self.rare_losses;
+        now < first && now + RARE_LOSSES_COUNT_FOR < last + RARE_LOSSES_END_AFTER
     }
 
     pub(crate) fn has_lost_lately(&self, now: Duration) -> bool {

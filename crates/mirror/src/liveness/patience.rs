@@ -4,6 +4,7 @@
 //! hold sales for as long as that lasts. So a node gives up on its peer when
 //! - one request has waited for it for longer than the *limit*, or
 //! - its writes together have waited that much longer than a fair peer would have made them.
+//!   Mere distance does not count if that would diverge the pair.
 //!
 //! Either way, the time that a fair link needs for whatever it has carried meanwhile does not count.
 //! So a long queue that moves is no fault, whoever's it is.
@@ -86,6 +87,8 @@ pub(crate) struct Situation {
     pub(crate) is_own_fault: bool,
     /// It could not serve current data alone.
     pub(crate) needs_peer: bool,
+    /// The link's shortest round trip, if to leave would make a divergence. Otherwise zero.
+    pub(crate) excused_distance: Duration,
 }
 
 /// The bytes that had crossed this link at the last look.
@@ -153,7 +156,7 @@ impl Traffic {
             let is_backed_up = took > Some(periods.backed_up() + self.way_out.time_inwards());
             fair += if is_backed_up { inward.min(MOST_IF_BACKED_UP) } else { inward };
         }
-        if took > Some(periods.link_stall()) {
+        if took > Some(periods.link_stall() + situation.excused_distance) {
             self.stalls_until = out.now + STALL_COUNTS_FOR;
         }
         self.awaited.get_or_insert((out.sent_bytes, out.now));
@@ -325,7 +328,10 @@ impl Patience {
             None => account.samples.clear(),
         }
         let debt_before = account.debt;
-        account.note_writes(elapsed, fair, delay, progress);
+        // A write may wait for one more, behind a question of the leader.
+        let distance = situation.excused_distance * (round_trips + 1);
+        let due = if is_narrow { delay } else { delay + distance };
+        account.note_writes(elapsed, fair, due, progress);
         if self.width.is_to_blame() {
             account.debt = account.debt.min(debt_before);
         }

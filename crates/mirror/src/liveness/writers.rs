@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A till may pause for this long between two sales.
+const MAY_WRITE_AGAIN_WITHIN: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(crate) struct Writers {
     ours_wrote_at: Option<Duration>,
@@ -18,6 +21,10 @@ impl Writers {
     /// The history shows that this node's wrote last, perhaps before it started.
     pub(crate) fn recall_ours(&mut self) {
         self.ours_wrote_at.get_or_insert_default();
+    }
+
+    pub(crate) fn may_include_theirs(&self, now: Duration) -> bool {
+        self.theirs_write_until.is_some_and(|until| now < until + MAY_WRITE_AGAIN_WITHIN)
     }
 
     /// This node's wrote last, after the peer's had been quiet. That does not lapse.

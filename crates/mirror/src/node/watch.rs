@@ -153,8 +153,11 @@ impl Node {
                 || self.lacks_lease());
         self.patience.has_recovered = !self.peer_is_slow();
         let (is_connected, periods) = (self.state_on_link() == State::Connected, self.periods());
-        let Parts { versions, out, writes, reads, .. } = &mut self.parts;
+        let Parts { versions, out, writes, reads, hold, .. } = &mut self.parts;
         let (now, session) = (out.now, self.phase.session());
+        let would_diverge = !hold.is_exclusive()
+            && self.memory.writers.may_include_theirs(now)
+            && session.is_some_and(|it| !it.is_diverged());
         let situation = Situation {
             limit,
             writes: writes.progress(versions, self.patience.holds_writes),
@@ -165,10 +168,12 @@ impl Node {
             has_session: session.is_some(),
             follows: session.is_some_and(Session::follows),
             is_connected,
-            link_is_lossy: self.carriage.is_lossy(now),
+            link_is_lossy: self.carriage.is_lossy(now)
+                || (!self.memory.is_impatient && self.carriage.keeps_losing(now)),
             // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
             is_own_fault: versions.ledger().empty || now <= self.timers.stalled_at,
             needs_peer: !can_serve_alone || session.is_some_and(Session::serves_through_peer),
+            excused_distance: self.carriage.round_trip() * u32::from(would_diverge),
         };
         self.memory.write_waits_since = situation.writes.waiting.map(|it| it.since);
         // It keeps the link until it may write alone. A new meeting would hold the writes up all over

@@ -774,6 +774,23 @@ fn a_distant_link_is_left_only_if_it_holds_sales_back() {
     assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
 
+#[test]
+fn two_writers_do_not_diverge_over_a_sound_but_distant_link() {
+    for (side, latency) in Side::BOTH.into_iter().flat_map(|it| [(it, 40), (it, 100)]) {
+        let mut setup = Setup::new(1, Layout::dense(32));
+        // A lease must outlast its own journey.
+        setup.config.link_timeout = setup.config.link_timeout.max(millis(15 * latency));
+        let (link_latency, disk_latency) = (millis(latency), [millis(1); 2]);
+        let mut pair = Pair::level_with(Setup { link_latency, disk_latency, ..setup });
+        for sale in 0..600 {
+            pair.write(if sale % 50 == 0 { side.peer() } else { side }, sale % 32);
+            let splits = pair.status(side).counters.separations_total;
+            assert_eq!(splits, 0, "{side} at {latency} ms, sale {sale}");
+        }
+        assert!(has_problem(&pair, side, Problem::PeerLags));
+    }
+}
+
 /// A sound link of 4.5 MB/s, whose buffers hold so many MiB on their way to the follower.
 fn pair_with_buffers(mib: usize) -> Pair {
     let setup = Setup { layout: Layout::dense(16_400), ..roomy_on_a_link_of_100_mbit() };
