@@ -23,7 +23,9 @@ Linux delays that acknowledgement by 40 ms, but not once its program has read a 
 
 ## What else was tried
 
-Nothing. To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
+At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s.
+
+To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
 
 ## Test
 

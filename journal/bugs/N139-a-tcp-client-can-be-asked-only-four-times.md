@@ -19,6 +19,9 @@ Since [N97](N97-a-dead-tcp-client-passes-for-alive.md) a write may wait until it
 A client that has acknowledged all that it was sent is no longer closed. At the moment when it would have been, the write that waits fails with EIO instead (`Event::ClientCannotBeAsked`), and the log says why. That reply is the next question, and four more can follow it.
 `a_live_tcp_client_that_has_acknowledged_all_four_early_bytes_is_not_closed` has real processes, and fails without that.
 
+Since [K23](K23-a-dead-clients-delayed-write.md), each piece of a long request could use up a question in plain use (K46). So a write of data that has met a rival goes on whole, and a trim that has waited twice reserves the rest of its range (`writes/reserving.rs`). Other writes then wait for it.
+`a_long_tcp_request_succeeds_although_others_keep_writing_inside_it` fails without that. A follower cannot hold the leader's clients back, and over 32 MiB of zeros with `NO_HOLE` would hold everybody for too long, so those two cases remain.
+
 ## What remains
 
 The write still fails though its client is there, after 30 s, or 1.5 s if anything waits behind it. A trim may have been done in part. `a_live_tcp_clients_write_that_outlasts_five_sessions_succeeds` is expected to fail.

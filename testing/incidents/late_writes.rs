@@ -487,6 +487,38 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
     });
 }
 
+#[test]
+fn a_long_tcp_request_succeeds_although_others_keep_writing_inside_it() {
+    use Side::{A, B};
+    for (side, others) in [(A, A), (A, B), (B, B), (B, A)] {
+        let pair = depot().size_bytes(4096 * MIB).nbd_over_tcp().config(NEVER_GIVE_UP).start();
+        let (mut client, is_over) = (pair.node(side).client(), &AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            let _end = RaiseOnDrop(is_over);
+            for mut other in [(); 3].map(|()| pair.node(others).client()) {
+                scope.spawn(move || {
+                    while !is_over.load(Ordering::Relaxed) {
+                        other
+                            .write(if fastrand::bool() { 15 } else { 4000 } * MIB, &[7; 4096])
+                            .unwrap();
+                    }
+                });
+            }
+            for _ in 0..5 {
+                client.write(0, &vec![1; 16 << 20]).expect("a live client's write succeeds");
+                if (side, others) != (B, A) {
+                    client
+                        .halves()
+                        .0
+                        .send(0, Request::Trim { offset: 0, length: 4095 << 20 })
+                        .unwrap();
+                    assert!(client.halves().1.receive().unwrap().result.is_ok(), "its trim failed");
+                }
+            }
+        });
+    }
+}
+
 /// The same load on Unix sockets shows what the machine can do at that time.
 #[test]
 fn tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls() {

@@ -110,6 +110,8 @@ pub(super) struct Client {
     asked_since: Option<Duration>,
     /// When it was asked before its write's turn had come, until it answers.
     asked_ahead: Option<Duration>,
+    /// A byte of the next reply has gone on that.
+    has_asked_ahead: bool,
     /// Since when its host has owed an answer to a packet.
     unanswered_since: Option<Duration>,
     /// The dates of the last read's bytes, and of the first byte of the next request.
@@ -172,6 +174,7 @@ impl Client {
             told_seen: None,
             asked_since: None,
             asked_ahead: None,
+            has_asked_ahead: false,
             unanswered_since: None,
             read_sent_after: Duration::ZERO,
             request_sent_after: Duration::ZERO,
@@ -370,6 +373,7 @@ impl Client {
         } else if !self.writes_over_tcp() {
             return Ok(());
         }
+        self.has_asked_ahead &= self.nbd.bytes_ahead() > 0;
         let input = match self.stream.is_readable() && !self.reached_disconnect {
             _ if self.input_ended || self.stream.input_ends() => Input::Ended,
             true => Input::Unread,
@@ -420,7 +424,7 @@ impl Client {
     }
 
     /// The connections of a host die together, and would otherwise be waited for one after another.
-    /// This takes only the first of the five bytes that can go ahead of a reply.
+    /// This takes only one of the five bytes that can go ahead of a reply.
     fn ask_ahead(&mut self, now: Duration, asks_all: bool) -> io::Result<()> {
         if self.unanswered_writes == 0 {
             self.asked_ahead = None;
@@ -430,7 +434,8 @@ impl Client {
             self.ask_with_next_byte(now)?;
             let is_asked = self.presence.is_asked()
                 || self.has_unsent()
-                || (self.nbd.bytes_ahead() == 0 && self.nbd.begin_reply_early());
+                || (!std::mem::replace(&mut self.has_asked_ahead, true)
+                    && self.nbd.begin_reply_early());
             self.asked_ahead = is_asked.then_some(now);
         }
         Ok(())

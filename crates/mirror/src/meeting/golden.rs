@@ -62,6 +62,7 @@ fn hello() -> Hello {
         },
         retries: RetriesPart {
             made_again: Some((generation(38).id, vec![39])),
+            remade: None,
             receipts: vec![(50, write_number(51))],
         },
         copies: CopiesPart {

@@ -19,6 +19,9 @@ pub(super) struct RetriesPart {
     /// For the last writes that the receiver sent it, by id.
     #[n(1)]
     pub(super) receipts: Vec<(u64, WriteNumber)>,
+    /// See [`Versions::remade`].
+    #[n(2)]
+    pub(super) remade: Option<Vec<u64>>,
 }
 
 impl RetriesPart {
@@ -26,6 +29,7 @@ impl RetriesPart {
         RetriesPart {
             made_again: versions.ledger().made_again.map(|it| (it, versions.taken_back())),
             receipts: versions.receipts().map(|it| (it.id, it.write_number)).collect(),
+            remade: Some(versions.remade()).filter(|it| !it.is_empty()),
         }
     }
 

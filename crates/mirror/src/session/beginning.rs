@@ -43,6 +43,9 @@ impl Session {
             parts.close_clients(parts.reads.ahead_of(&parts.versions, &met.peers_tip));
             // A write in flight may have been acknowledged before a rollback, so those count too.
             parts.close_clients(parts.reads.doubting(&parts.versions, &met));
+            if let Some(ids) = met.remade_by_peer().filter(|_| is_fed) {
+                parts.versions.hear_of_remade(ids);
+            }
             let lacks_some = theirs.has_more
                 || parts.versions.is_outdated()
                 || ours.fitness.is_new()

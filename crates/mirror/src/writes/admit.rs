@@ -79,7 +79,9 @@ impl Writes {
     }
 
     pub(super) fn would_overtake(&self, write: &Write) -> bool {
-        self.in_the_way_of(write).next().is_some() || self.would_pass_trial(write)
+        self.in_the_way_of(write).next().is_some()
+            || self.would_pass_trial(write)
+            || self.reserver_against(write).is_some()
     }
 
     pub(super) fn in_the_way_of(&self, write: &Write) -> impl Iterator<Item = &Write> {

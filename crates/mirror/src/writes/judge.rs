@@ -42,9 +42,13 @@ impl Writes {
                         // A wait here would not stop the leader's writes, so the next would wait too.
                         Rivals::Leaders if forwards => {
                             write.vetting.is_left_to_leader = true;
+                            write.pieces.cuts_data = false;
                             Judgement::Apply
                         }
-                        Rivals::Leaders | Rivals::Any => Judgement::Wait,
+                        Rivals::Leaders | Rivals::Any => {
+                            write.pieces.cuts_data = false;
+                            Judgement::Wait
+                        }
                     },
                     judgement => judgement,
                 }
@@ -160,7 +164,9 @@ impl Writes {
         let is_interrupted =
             self.interrupted.iter().any(|(id, _)| caller.is_some_and(|it| it.id == *id));
         waiters.is_stopping
-            || self.queue.front().is_some_and(|next| overlap(&next.span.blocks(), &blocks))
+            || self.queue.front().is_some_and(|next| {
+                overlap(&next.span.blocks(), &blocks) || self.reserver_against(next).is_some()
+            })
             || (is_interrupted && (waiters.others_read)(&blocks, write.origin.client()))
             || (waiters.is_deciding && (is_interrupted || write.pieces.has_begun()))
     }

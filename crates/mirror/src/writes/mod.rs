@@ -11,7 +11,7 @@
 //! | `guest` | This node's disk is out, so the peer makes the write alone |
 //! | `judge`, `late`, `overwritten`, `unseen` | Its client may have gone, so it must not land on a newer write |
 //! | `retry`, `tries` | A cut has interrupted it, so it is applied again, and takes effect once |
-//! | `edges`, `pieces` | It covers a block in part, or is a long trim |
+//! | `edges`, `pieces`, `reserving` | It covers a block in part, or is a long trim |
 //! | `failing` | Its client or its disk has gone |
 //!
 //! These hold throughout, and are asserted:
@@ -34,6 +34,7 @@ mod order;
 mod overwritten;
 mod pieces;
 mod progress;
+mod reserving;
 mod retry;
 mod state;
 mod tries;

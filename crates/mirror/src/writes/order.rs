@@ -90,7 +90,11 @@ impl Writes {
         }
         self.label = None;
         let mut started = 0;
-        while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
+        loop {
+            self.bring_reserver_forward();
+            let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) else {
+                break;
+            };
             if started == MOST_IN_A_TURN {
                 out.goes_on = true;
                 break;
@@ -151,6 +155,7 @@ impl Writes {
                 Judgement::Wait => {
                     self.tokens += 1;
                     write.vetting.wait(self.unseen.latest(out.now));
+                    self.reserve_if_contested(&write);
                     self.parked.insert(self.tokens, write);
                 }
                 Judgement::Apply if forwards => {
@@ -310,7 +315,9 @@ impl Writes {
                 let write_number = match expanded {
                     Expanded::Change(change, _) => {
                         change.marked().for_each(tell);
-                        versions.write_alone(&change, token.is_some())
+                        let write_number = versions.write_alone(&change, token.is_some());
+                        write.tries.id().inspect(|&id| versions.note_remade(id, write_number));
+                        write_number
                     }
                     Expanded::Unreadable => {
                         tell(blocks.clone());

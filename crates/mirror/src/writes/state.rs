@@ -65,6 +65,7 @@ pub(crate) struct Writes {
     /// How many have begun.
     pub(super) sessions: u64,
     pub(super) company: Company,
+    pub(super) reserved: BTreeMap<RequestId, Range<u32>>,
     pub(super) late: Late,
     pub(super) unseen: Unseen,
     /// See [`Self::end_turn`].
@@ -241,6 +242,7 @@ impl Writes {
     ) {
         if let Origin::Client(caller) = write.origin {
             self.interrupted.retain(|(id, _)| *id != caller.id);
+            self.reserved.remove(&caller.id);
             self.answered += usize::from(result.is_ok());
             self.answered_bytes += write.span.body.data_bytes() as u64;
             self.took = self.took.max(out.now.saturating_sub(write.arrived));

@@ -76,6 +76,8 @@ pub(super) struct Vetting {
     pub(super) waits_since: Option<Duration>,
     /// It keeps its place from then on, or a live client could be overtaken for ever. So it waits only once.
     pub(super) has_waited: bool,
+    /// How many of its pieces have had rivals. Its client can be asked only a few times.
+    pub(super) contests: u32,
     /// As of its last judgement, it may be forwarded only so that the leader asks about it.
     pub(super) is_left_to_leader: bool,
 }
@@ -83,6 +85,7 @@ pub(super) struct Vetting {
 impl Vetting {
     pub(super) fn wait(&mut self, now: Duration) {
         (self.waits_since, self.has_waited) = (Some(now), true);
+        self.contests += 1;
     }
 
     /// It has been applied or forwarded, or has lost its place with the session.

@@ -503,9 +503,7 @@ fn a_writer_whose_disk_is_nearly_full_waits_for_its_peer() {
     assert_eq!(separations(&pair, A), 0);
 }
 
-/// Open bug N411.
 #[test]
-#[should_panic = "it keeps a needless copy"]
 fn a_forwarded_write_that_is_made_again_alone_leaves_no_copy() {
     let mut pair = selling_with(Setup::new(14, Layout::dense(32)), B);
     pair.block_towards(B, true);
