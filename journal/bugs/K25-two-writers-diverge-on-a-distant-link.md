@@ -1,6 +1,6 @@
 # K25: Two writers diverge on a sound but distant link
 
-Status: fixed
+Status: open in part
 Found by: a review of the known limits.
 
 ## How it showed
@@ -33,4 +33,4 @@ Two writers now stay slow on a distant link, with `PEER_LAGS`.
 
 ## What is left
 
-The kernel cannot see a distance behind a TCP relay, which still passes for a slow peer. A round trip of 200 ms also needs a longer `link_timeout`.
+The kernel cannot see a distance behind a TCP relay, which still passes for a slow peer. At a round trip of 200 ms the simulated pair still splits, even with a longer `link_timeout`. Some writes there take five round trips, and why was not traced. `two_writers_do_not_diverge_over_a_round_trip_of_200_ms` is expected to fail.
