@@ -205,10 +205,17 @@ pub(crate) fn roll_back_store(node: &Node, data: &Path) {
     }
 }
 
-/// The same for the memo. A snapshot leaves no stamp that names a later save.
+/// The same for the memo. Its stamp goes back with it, and so names its last save.
 pub(crate) fn roll_back_memo(node: &Node, memo: &Path) {
     write_memo_without_times(node, std::fs::read(memo).unwrap());
-    let _there_may_be_none = std::fs::remove_file(node.settings.dir.join("memo-stamp"));
+    let file = std::fs::read(node.settings.dir.join("memo")).unwrap();
+    let sequence = |slot: &[u8]| u64::from_be_bytes(slot[32..40].try_into().unwrap());
+    let last = file.chunks(64 << 10).map(sequence).max().unwrap();
+    let (saved, now) = (last >> 10, std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
+    let stamp = node.settings.dir.join("memo-stamp");
+    std::fs::write(&stamp, format!("{saved:020} {now:020} {last:020} {saved:020}\n")).unwrap();
+    let date = std::time::UNIX_EPOCH + Duration::from_micros(saved);
+    std::fs::File::open(stamp).unwrap().set_modified(date).unwrap();
 }
 
 /// A test cannot keep the file's times. So each slot gets the next sequence number, which gives no time
