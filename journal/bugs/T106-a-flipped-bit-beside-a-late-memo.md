@@ -14,16 +14,13 @@ A last commit with wrong data passes for torn, unless the memo or a later commit
 ## Fix
 
 A write that goes without the memo now waits for a later commit (`durability/vouching.rs`). So an unvouched commit has no answered write, and one whose data cannot be read may be dropped too, which ends that part of [T5](T05-a-torn-sector-costs-the-older-block.md).
+A start still reports damage to what only the last commit vouches for.
 
 To report a possible loss instead would raise that alarm after ordinary power losses.
 
 ## Tests
 
 `a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_flipped_bit` and `a_torn_sector_costs_no_older_sale_while_the_memo_is_late`.
-
-## Changed test
-
-`a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_bad_sector` demanded the report at the start. That sale is now checked when it is read, like any that is vouched for. So the test first demands that the read fails.
 
 ## Cost
 

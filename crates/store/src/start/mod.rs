@@ -57,6 +57,8 @@ pub struct Recovered {
     pub put_back: u64,
     /// Blocks of the last commits that lack their data. Those commits are kept all the same.
     pub damaged: Vec<Block>,
+    /// The same for those that only the last commit vouches for.
+    rotten: Vec<Block>,
     pub doubts: Doubts,
     /// The files may be copies, which [`Self::start`] reads in full before it believes them.
     pub is_copied: bool,
@@ -108,6 +110,7 @@ fn recover_as(
         torn_commits: 0,
         put_back: 0,
         damaged: Vec::new(),
+        rotten: Vec::new(),
         doubts: Doubts::default(),
         is_copied: false,
         is_checked: false,
@@ -140,6 +143,9 @@ impl Recovered {
             (named.map_or(0, |it| it.end.block), tail.commits.len() as u64);
         self.doubts.has_named_commit = named.is_some() || durable == Some(self.end.hash);
         self.doubts.unreadable_end = tail.unreadable_end;
+        // What only the very last commit vouches for may be the last write that was answered.
+        let before_last = tail.commits.iter().rev().nth(1).map_or(0, |it| it.commit.chain.synced);
+        let reported_from = before_last.max(self.checkpoints.superblock.synced);
         for found in tail.commits {
             let (is_vouched_for, is_durable) =
                 (self.end.block < tail.synced, self.end.block < durable_until);
@@ -149,11 +155,13 @@ impl Recovered {
                 break;
             }
             self.doubts.has_unreadable_data |= is_in_doubt;
-            self.take(&found.commit, found.end)?;
-            self.commits += 1;
             if !is_vouched_for {
                 self.damaged.extend(Block::all(found.damaged));
+            } else if self.end.block >= reported_from {
+                self.rotten.extend(Block::all(found.damaged));
             }
+            self.take(&found.commit, found.end)?;
+            self.commits += 1;
             let judge =
                 |it: Mend| Mend { is_damage: it.is_damage || is_vouched_for || is_durable, ..it };
             self.mends.extend(found.mends.into_iter().map(judge));
@@ -225,6 +233,7 @@ impl Recovered {
             true => Vec::new(),
             false => check::missing_data(disk, &self.contents, self.is_copied)?,
         };
+        data.append(&mut self.rotten);
         data.append(&mut self.damaged);
         let [damaged_metadata, mended_metadata] =
             Mend::make_all(std::mem::take(&mut self.mends), disk)

@@ -56,8 +56,8 @@ fn a_sale_that_a_late_memo_does_not_name_is_not_dropped_for_a_bad_sector() {
     let data = pair.last_logged_data(A).unwrap();
     pair.fail_reads_in_log(A, data, 1);
     restart(&mut pair);
-    assert!(pair.try_read(A, Export::Volume, 0).is_err());
     assert_eq!(pair.status(A).lost_blocks, 1);
+    assert!(pair.try_read(A, Export::Volume, 0).is_err());
     pair.fail_reads(A, false);
     assert_eq!(pair.read(A, 0), sale);
 }

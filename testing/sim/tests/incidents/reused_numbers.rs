@@ -596,6 +596,22 @@ fn a_backup_of_the_data_alone_may_be_of_a_life_that_the_memo_never_had() {
     assert!(sales.into_iter().all(|(block, sale)| is_kept(&mut pair, A, block, sale)));
 }
 
+/// K40.
+#[test]
+#[should_panic(expected = "still waiting, at [Some(Diverged), Some(Diverged)]")]
+fn a_backup_from_a_long_cut_needs_no_operator() {
+    let mut pair = filled_pair(5);
+    pair.separate();
+    (9..12).for_each(|block| _ = pair.write(B, block));
+    let backup = pair.back_up(B);
+    write_on_and_on(&mut pair);
+    pair.heal_until(State::Connected);
+    pair.set_memo_goes_too(false);
+    pair.restore(&backup);
+    pair.start(B);
+    pair.heal_until(State::Connected);
+}
+
 /// Its replies went out without the memo, which is no sign of another life.
 #[test]
 fn a_node_that_has_left_its_failed_memo_far_behind_serves_after_a_power_loss() {
