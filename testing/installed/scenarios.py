@@ -476,18 +476,22 @@ def frozen_in_a_cut(depot, seller, standby):
 
 @scenario
 def frozen_in_two_cuts(depot, seller, standby):
-    """It wakes after the takeover, and hears the address only much later."""
+    """It wakes after the takeover, and hears the address only much later. The standby is still starting then."""
     stops = len(depot.audited(seller, "stop"))
+    standby.run(rf"""printf '[Service]\nType=oneshot\nExecStart=sh -c "until test -e /run/go; do sleep 2; done"\n' \
+        >/run/systemd/system/late.service; rm -f /run/go; systemctl daemon-reload; {SET} --start late""")
     depot.till.close()
     seller.process.send_signal(SIGSTOP)
     cut_both()
-    until("the standby has taken over", lambda: depot.service(standby) == "serving")
+    until("the standby has taken over", lambda: ADDRESS in standby.run("ip address"))
     seller.process.send_signal(SIGCONT)
     time.sleep(15)
     cut("tills", False)
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:], 40)
     assert "has taken the address" in stop[0]["reason"], stop
+    standby.run("touch /run/go")
     reunite(depot, standby)
+    standby.run(f"{SET}; sync")
 
 
 @scenario

@@ -36,7 +36,7 @@ const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 const ARP: [u8; 8] = [8, 6, 0, 1, 8, 0, 6, 4];
 const REQUEST: [u8; 2] = [0, 1];
 const FRAME_BYTES: usize = 42;
-/// It is followed by the milliseconds, as a big-endian `u64`.
+/// It is followed by the milliseconds, as a big-endian `u64`, and by 1 if that seller is still starting.
 const SENIORITY: [u8; 8] = *b"twinvol1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,17 +48,24 @@ pub struct Address {
 /// When a probe ended that nobody had answered.
 pub(crate) struct Silence(Instant);
 
+/// What a seller says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub(crate) seniority: Duration,
+    pub(crate) is_starting: bool,
+}
+
 /// Hears the questions of another seller.
 pub(crate) struct Rival {
     socket: Socket,
     ip: Ipv4Addr,
-    heard: Option<(Duration, Instant)>,
+    heard: Option<(Standing, Instant)>,
 }
 
 impl Rival {
-    pub(crate) fn seniority(&self) -> Option<Duration> {
-        let (seniority, at) = self.heard?;
-        (at.elapsed() < SELLERS_PROBE_INTERVAL).then_some(seniority)
+    pub(crate) fn standing(&self) -> Option<Standing> {
+        let (standing, at) = self.heard?;
+        (at.elapsed() < SELLERS_PROBE_INTERVAL).then_some(standing)
     }
 
     /// Does not wait.
@@ -67,20 +74,24 @@ impl Rival {
         while began.elapsed() < ANSWER_TIME
             && let Ok(bytes) = self.socket.read(&mut frame)
         {
-            let told = seniority_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
+            let told = standing_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
             self.heard = told.map(|it| (it, began)).or(self.heard);
         }
     }
 }
 
-fn padding(seniority: Duration) -> Vec<u8> {
-    [SENIORITY, u64::try_from(seniority.as_millis()).unwrap_or(u64::MAX).to_be_bytes()].concat()
+fn padding(standing: Standing) -> Vec<u8> {
+    let millis = u64::try_from(standing.seniority.as_millis()).unwrap_or(u64::MAX);
+    [&SENIORITY[..], &millis.to_be_bytes(), &[standing.is_starting.into()]].concat()
 }
 
-fn seniority_in(frame: &[u8], ip: Ipv4Addr) -> Option<Duration> {
+fn standing_in(frame: &[u8], ip: Ipv4Addr) -> Option<Standing> {
     let (question, padding) = frame.split_at_checked(FRAME_BYTES)?;
-    let millis = u64::from_be_bytes(*padding.strip_prefix(&SENIORITY)?.first_chunk()?);
-    question.ends_with(&ip.octets()).then(|| Duration::from_millis(millis))
+    let (millis, rest) = padding.strip_prefix(&SENIORITY)?.split_first_chunk()?;
+    let seniority = Duration::from_millis(u64::from_be_bytes(*millis));
+    question
+        .ends_with(&ip.octets())
+        .then(|| Standing { seniority, is_starting: rest.starts_with(&[1]) })
 }
 
 /// Another card of this machine's may be on the same network, and answer for it.
@@ -157,10 +168,10 @@ impl Address {
         Ok(Rival { socket, ip: self.ip, heard: None })
     }
 
-    pub(crate) fn probe_telling(self, seniority: Option<Duration>) -> Probe {
+    pub(crate) fn probe_telling(self, standing: Option<Standing>) -> Probe {
         let ask = || {
             let (mut socket, mut question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
-            question.extend(seniority.into_iter().flat_map(padding));
+            question.extend(standing.into_iter().flat_map(padding));
             socket.set_read_timeout(Some(ANSWER_TIME))?;
             for _ in 0..QUESTIONS {
                 socket.send(&question)?;
@@ -258,11 +269,12 @@ mod tests {
     fn only_a_sellers_question_for_this_address_tells_a_seniority() {
         let (ip, time) = (Ipv4Addr::new(192, 0, 2, 10), Duration::from_millis(61_500));
         let frame = |padding: &[u8]| [&[0; 38][..], &ip.octets(), padding, &[0; 2]].concat();
-        let told = frame(&padding(time));
-        assert_eq!(seniority_in(&told, ip), Some(time));
-        assert_eq!(seniority_in(&told, Ipv4Addr::new(192, 0, 2, 11)), None);
-        assert_eq!(seniority_in(&told[..57], ip), None);
-        assert_eq!(seniority_in(&frame(&[0; 16]), ip), None);
+        let standing = Standing { seniority: time, is_starting: true };
+        let told = frame(&padding(standing));
+        assert_eq!(standing_in(&told, ip), Some(standing));
+        assert_eq!(standing_in(&told, Ipv4Addr::new(192, 0, 2, 11)), None);
+        assert_eq!(standing_in(&told[..57], ip), None);
+        assert_eq!(standing_in(&frame(&[0; 16]), ip), None);
     }
 
     #[test]

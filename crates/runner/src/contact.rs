@@ -12,7 +12,7 @@ use twinvol_service::runner::{
     Brief, DAEMON_PATIENCE, Departure, Probe, Report, SELLERS_PROBE_INTERVAL, Stage, Task,
 };
 
-use crate::address::Rival;
+use crate::address::{Rival, Standing};
 use crate::settings::Settings;
 use crate::worker::{self, Board, Job, Worker, go_on};
 use crate::{growth, install};
@@ -106,6 +106,7 @@ impl Contact {
     fn report(&self) -> Report {
         let board = self.worker.board();
         let running = board.running.as_deref().filter(|_| board.kept.is_none());
+        let rival = self.rival.as_ref().and_then(Rival::standing);
         Report {
             plan: board.settings.plan.clone(),
             stage: board.stage,
@@ -116,7 +117,8 @@ impl Contact {
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
             unheard: self.heard_at.elapsed(),
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
-            rivals_seniority: self.rival.as_ref().and_then(Rival::seniority),
+            rivals_seniority: rival.map(|it| it.seniority),
+            is_rival_starting: rival.is_some_and(|it| it.is_starting),
             tells_seniority: true,
             taken: self.taken,
             trouble: board.trouble.clone(),
@@ -141,14 +143,15 @@ impl Contact {
         if std::mem::replace(&mut self.size_bytes, size_bytes) < size_bytes {
             running.inspect(|it| growth::follow(&it.settings.name, size_bytes));
         }
-        let sells = self.worker.board().stage == Stage::Running;
+        let stage = self.worker.board().stage;
+        let is_starting = stage == Stage::Starting && address.is_some_and(|it| it.is_ours());
+        let sells = stage == Stage::Running || is_starting;
+        let standing = brief.seniority.map(|seniority| Standing { seniority, is_starting });
         let interval = if sells { SELLERS_PROBE_INTERVAL } else { PROBE_INTERVAL };
         match address.filter(|_| brief.watches || sells) {
             None => self.probed = None,
             Some(_) if self.probed.is_some_and(|(_, at)| at.elapsed() < interval) => {}
-            Some(address) => {
-                self.probed = Some((address.probe_telling(brief.seniority), Instant::now()))
-            }
+            Some(address) => self.probed = Some((address.probe_telling(standing), Instant::now())),
         }
         let shared = address.filter(|_| matches!(self.probed, Some((Probe::Answers, _))));
         self.rival = shared.and_then(|it| self.rival.take().or_else(|| it.rival().ok()));

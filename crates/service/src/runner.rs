@@ -60,6 +60,8 @@ pub struct Report {
     pub tells_seniority: bool,
     /// The [`Brief::seniority`] that has just been heard from another seller at the address.
     pub rivals_seniority: Option<Duration>,
+    /// Only some of its units run.
+    pub is_rival_starting: bool,
     /// The number of the last order that it took.
     pub taken: u64,
     /// Why that order failed, or why the service has ended by itself since.

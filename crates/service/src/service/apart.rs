@@ -64,8 +64,7 @@ impl Service {
         let seniority = self.seniority();
         let has_woken = seniority < report.served;
         let is_later = seniority < report.rivals_seniority.unwrap_or(FIRST_PROBE);
-        if has_woken && is_later && self.stage() == Stage::Running && report.probe == Probe::Answers
-        {
+        if has_woken && is_later && self.stage().is_up() && report.probe == Probe::Answers {
             self.record.note_peers_tenure();
             let reason = "this node has stood still, and another has taken the address";
             self.halt(ServiceStep::Stop, reason.into());
@@ -93,7 +92,11 @@ impl Service {
         if matches!(probe, Probe::Answers | Probe::NoNetwork) {
             absence.address_heard_at = now;
         }
-        if self.runner.as_ref().is_some_and(|it| it.rivals_seniority.is_some()) {
+        if self
+            .runner
+            .as_ref()
+            .is_some_and(|it| it.rivals_seniority.is_some() && !it.is_rival_starting)
+        {
             absence.peer_served_at = Some(now);
         }
         absence.has_address_answered |= probe == Probe::Answers;

@@ -145,6 +145,12 @@ impl Service {
         self.ours.failure.take_if(|(failed, _)| Some(*failed) != number);
         let Some(request) = self.request().filter(|_| self.ours.failure.is_none()) else { return };
         let (step, reason) = match &request.goal {
+            // The peer is about to refuse it.
+            Goal::Nowhere
+                if self.stage().is_up() && self.theirs.as_ref().is_some_and(|it| it.is_kept) =>
+            {
+                return;
+            }
             Goal::Nowhere => (ServiceStep::Stop, "an operator asked for it".into()),
             Goal::On(node) if *node != self.name => {
                 (ServiceStep::Move, format!("it goes to {}", self.peer()))

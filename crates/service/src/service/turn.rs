@@ -77,8 +77,13 @@ impl Service {
             *text = text.as_deref().map(one_line);
         }
         self.record.plan = Some(report.plan.clone());
-        if self.note_outage(now, report.unheard) {
-            self.record.served_before_outage = report.served;
+        self.note_outage(now, report.unheard);
+        // The first report after a pause may have been made long before its end.
+        let before_outage = self
+            .woke_at
+            .map_or(Duration::ZERO, |at| report.served.saturating_sub(now.saturating_sub(at)));
+        if before_outage > self.record.served_before_outage + Self::INTERVAL {
+            self.record.served_before_outage = before_outage;
         }
         if !report.stage.may_have_mount() {
             self.record.served_before_outage = Duration::ZERO;
@@ -170,7 +175,8 @@ impl Service {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
-            seniority: (self.state() == State::Serving).then(|| self.seniority()),
+            seniority: matches!(self.state(), State::Starting | State::Serving)
+                .then(|| self.seniority()),
             is_handing_over: self.is_wanted() && can_follow,
             is_peer_catching_up: has_the_sales && !self.outlook.is_level,
         }

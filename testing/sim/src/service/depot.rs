@@ -251,11 +251,13 @@ impl Depot {
         let tells = !rival.is_paused && !self.ailments[side.peer()].hides_seniority;
         let told =
             rival.brief.seniority.filter(|_| tells && self.scene().hears_peers_address(side));
+        let is_starting = self.runners[side.peer()].report.stage == Stage::Starting;
         let runner = &mut self.runners[side];
         if runner.report.probe != Probe::Answers {
             (runner.report.rivals_seniority, runner.listened_at) = (None, now);
         } else if now >= runner.listened_at + SELLERS_PROBE_INTERVAL {
             (runner.report.rivals_seniority, runner.listened_at) = (told, now);
+            runner.report.is_rival_starting = is_starting;
         }
     }
 
@@ -289,7 +291,9 @@ impl Depot {
         let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
         self.hear_rival(side);
         let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
-        let watches = brief.watches || runner.report.stage == Stage::Running;
+        let watches = brief.watches
+            || runner.report.stage == Stage::Running
+            || (runner.report.stage == Stage::Starting && runner.has_address);
         runner.report.probe = if watches && is_probing { probe } else { Probe::Unasked };
         if let Some(order) = order {
             self.pair.trace(format_args!("{side}'s runner is told to {:?}", order.task));

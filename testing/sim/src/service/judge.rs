@@ -244,7 +244,9 @@ impl Judge {
             known.woke_at = now;
         }
         let report = &scene.runners[side].report;
-        if report.stage != Stage::Running || report.rivals_seniority.is_none() {
+        if !matches!(report.stage, Stage::Starting | Stage::Running)
+            || report.rivals_seniority.is_none()
+        {
             known.unrivalled_at = now;
         }
         if report.stage == Stage::Idle {
@@ -307,7 +309,11 @@ impl Judge {
                 return;
             }
             // It cannot know yet who answers, or since when.
-            Stage::Running if has_woken && is_unknown && !scene.is_linked(side) => return,
+            Stage::Starting | Stage::Running
+                if has_woken && is_unknown && !scene.is_linked(side) =>
+            {
+                return;
+            }
             _ => assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves"),
         }
         assert!(has_woken || scene.is_linked(side), "{side} stops for an answer at its address");

@@ -21,6 +21,8 @@ pub struct Ailments {
     pub fence_is_slow: bool,
     /// It has yet to notice what becomes of its device.
     pub runner_lags: bool,
+    /// Its report has waited 10 s for the daemon.
+    pub report_is_old: bool,
     /// As 0.2.0 does.
     pub hides_seniority: bool,
 }
@@ -97,6 +99,9 @@ impl Runner {
         }
         let now = world.now();
         self.report.served = if self.has_mount() { now - self.started_at } else { Duration::ZERO };
+        if ailments.report_is_old {
+            self.report.served = self.report.served.saturating_sub(Duration::from_secs(10));
+        }
         self.report.lapse = ailments.unit_crashes.then(|| "the unit has crashed".into());
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {

@@ -737,3 +737,63 @@ fn a_standby_that_boots_in_a_cut_hears_that_its_peer_serves_whatever_its_release
         assert!(!depot.run_until(Duration::from_secs(100), |it| !it.problems(B).is_empty()));
     }
 }
+
+/// A wakes in two cuts, a few seconds after B's takeover.
+fn woken_beside(depot: &mut Depot) {
+    depot.run_for(1);
+    isolate(depot);
+    depot.pause_daemon(A, true);
+    depot.run_for(36);
+    depot.pause_daemon(A, false);
+    depot.take_turns();
+}
+
+fn assert_makes_way(depot: &mut Depot) {
+    depot.run_for(10);
+    depot.tills_are_cut = false;
+    depot.run_for(5);
+    assert!(!depot.sellers().contains(&A), "the woken seller sells on");
+}
+
+#[test]
+fn a_woken_seller_makes_way_for_one_that_is_still_starting() {
+    let mut depot = depot();
+    depot.ailments[B].start_hangs = true;
+    woken_beside(&mut depot);
+    assert_makes_way(&mut depot);
+}
+
+/// Open: T132.
+#[test]
+#[should_panic = "the woken seller sells on"]
+fn a_woken_seller_makes_way_for_an_old_runner_that_it_hears_late() {
+    let mut depot = depot();
+    depot.ailments[B].hides_seniority = true;
+    woken_beside(&mut depot);
+    assert_makes_way(&mut depot);
+}
+
+#[test]
+fn a_restart_does_not_backdate_a_sellers_waking() {
+    let mut depot = depot();
+    depot.ailments[A].report_is_old = true;
+    woken_beside(&mut depot);
+    depot.ailments[A].report_is_old = false;
+    depot.run_for(1);
+    depot.kill_daemon(A);
+    depot.start(A);
+    assert_makes_way(&mut depot);
+}
+
+#[test]
+fn a_stop_that_the_peers_kept_device_refuses_leaves_the_seller_alone() {
+    let mut depot = without_address();
+    depot.ailments[B].mount_is_busy = true;
+    depot.pair.cut_link();
+    assert_starts(&mut depot, B, 30..32);
+    depot.pair.heal_link();
+    depot.run_for(10);
+    depot.ask(A, Ask::Stop).unwrap_err();
+    assert_nothing_starts(&mut depot, 20);
+    assert_eq!(depot.sellers(), [A]);
+}

@@ -1,4 +1,4 @@
-# T75a: A stop succeeds beside a kept device
+# T79: A stop succeeds beside a kept device
 
 Status: fixed
 Found by: an independent test of the service's fixes, as a lead.
