@@ -175,6 +175,7 @@ impl Judge {
         let [ours, theirs] = self.serving_since(scene, side);
         assert!(
             ours > known.woke_at
+                || !scene.runners[side.peer()].has_mount()
                 || ours < theirs + NEWS
                 || now
                     < known.unrivalled_at.max(known.linked_at.unwrap_or_default()).max(ours) + NEWS,
@@ -303,7 +304,8 @@ impl Judge {
         let is_unknown = runner.report.rivals_seniority.is_none() && now < ours + FIRST_PROBE;
         match runner.report.stage {
             Stage::Fencing if scene.is_linked(side) => return,
-            Stage::Starting
+            // It may have begun to fail meanwhile.
+            Stage::Starting | Stage::Stopping
                 if now < known.asked_away_at + NEWS && now >= runner.started_at + SLOW_START =>
             {
                 return;
