@@ -797,3 +797,19 @@ fn a_stop_that_the_peers_kept_device_refuses_leaves_the_seller_alone() {
     assert_nothing_starts(&mut depot, 20);
     assert_eq!(depot.sellers(), [A]);
 }
+
+/// Open: T76a.
+#[test]
+#[should_panic = "A's health does not say so"]
+fn a_woken_sellers_old_note_does_not_end_the_alarm() {
+    let mut depot = without_address();
+    move_to_b(&mut depot).unwrap();
+    depot.plan.takeover_seconds = None;
+    depot.run_for(1);
+    depot.pause_daemon(B, true);
+    depot.ailments[B].unit_crashes = true;
+    depot.run_for(40);
+    // Its node links before its runner has reported.
+    depot.pair.pause(B, false);
+    depot.run_for(1);
+}
