@@ -71,6 +71,8 @@ struct Knowledge {
     /// Its daemon has given an order to start as a standby, and nothing has been mounted yet.
     starts_as_standby: bool,
     ran_at: Duration,
+    /// From an outage that no link outlasts.
+    resumed_at: Duration,
     /// From an outage as long as the takeover.
     woke_at: Duration,
     /// Its peer served when the two were last linked, or it has heard the address since.
@@ -154,8 +156,12 @@ impl Judge {
     ) {
         self.take_note(scene, side);
         let (now, known, peers) = (scene.world.now(), &self.sides[side], &self.sides[side.peer()]);
-        let both_since =
-            [known.unlinked_at, peers.unlinked_at, known.unmounted_at, peers.unmounted_at];
+        let both_since = [
+            known.unlinked_at.max(known.resumed_at),
+            peers.unlinked_at.max(peers.resumed_at),
+            known.unmounted_at,
+            peers.unmounted_at,
+        ];
         assert!(
             both_since.into_iter().any(|since| now < since + SETTLING),
             "both nodes go on serving while they are linked"
@@ -241,6 +247,9 @@ impl Judge {
         let known = &mut self.sides[side];
         known.wanted_at = known.wanted_at.max(*known.started_at.get_or_insert(now));
         let gap = now - std::mem::replace(&mut known.ran_at, now);
+        if gap > NEWS {
+            known.resumed_at = now;
+        }
         if scene.plan.takeover().is_some_and(|takeover| gap >= takeover) {
             known.woke_at = now;
         }
