@@ -47,7 +47,7 @@ const ACCEPTS_PER_TURN: usize = 4;
 /// Anyone can begin a handshake, and one TLS hello may cost milliseconds. The rest wait their turn.
 const HANDSHAKES_PER_TURN: Duration = Duration::from_micros(500);
 /// How often a client's socket is looked at while a write waits for its acknowledgement.
-const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(2);
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_micros(250);
 /// Once writes have been held up for this long, every TCP client that has one is asked. If they wait
 /// for a client of this node, that is done at once, so that all acknowledgements are delayed together.
 const ASK_ALL_AFTER: Duration = Duration::from_millis(100);
