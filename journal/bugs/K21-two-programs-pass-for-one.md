@@ -26,3 +26,5 @@ Its fence needs `hold --unfence`.
 ## What is left
 
 Two runs look alike. In one, a program opens a second connection, as `nbdcopy` does, or reconnects. In the other, a second program of that kind connects from the same host. The node gets the same bytes from the same address, and must let the first in.
+
+An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.

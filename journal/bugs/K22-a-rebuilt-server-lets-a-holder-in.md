@@ -13,9 +13,11 @@ No disk that is left has heard of that client, or of that process.
 
 ## What is left
 
-No fix is possible, and none was tried. [N159](N159-a-rebuilt-server-lets-its-old-holder-in.md) covers a holder that the peer has seen. For the rest, two runs look alike:
+No fix was tried. [N159](N159-a-rebuilt-server-lets-its-old-holder-in.md) covers a holder that the peer has seen. For the rest, two runs look alike:
 
 - In one, a cut-off server takes a holder, is rebuilt, and that holder reconnects. In the other it is rebuilt before any client came, and a new mount connects from that address. The disks and the handshake are the same.
 - In one, a new QEMU resumes a saved guest. In the other it boots one. The process is new in both, and the handshake is the same.
 
 The second run of each must be let in. To refuse all until an operator allows them only hands the same question to that operator, and stops sales in a recovery.
+
+An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.

@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: fixed, but impossible behind a proxy
+Status: open in part
 Found by: a review of the known limits.
 
 ## How it showed
@@ -23,7 +23,7 @@ Linux delays that acknowledgement by 40 ms, but not once its program has read a 
 
 ## What else was tried
 
-At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s.
+At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s. And with a look at the socket every 2 ms, writers of one block left a bystander under a quarter of its speed. It is now every 0.25 ms.
 
 To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
 
@@ -38,3 +38,5 @@ Such a write takes a round trip and a few milliseconds more. So does the first w
 ## What is left
 
 Behind a proxy, two runs look alike. In one, a client sends a write and dies, its successor writes, and the proxy then delivers the first write. In the other, the first client lives, and sends its write after the second. The node gets the same packets, and in the second run the write must land.
+
+An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.

@@ -478,6 +478,23 @@ fn a_stale_holder_does_not_come_back_to_a_rebuilt_server_whose_peer_saw_it() {
     assert!(try_open(&pair.a).is_err(), "the old holder was let in");
 }
 
+/// Open bug K22.
+#[test]
+#[should_panic = "the old holder was let in"]
+fn a_holder_that_came_in_a_cut_does_not_come_back_to_a_rebuilt_server() {
+    let pair = exclusive_depot();
+    pair.b.stop();
+    let mut holder = pair.a.client();
+    holder.read(100 * BLOCK, 4096).unwrap();
+    pair.a.stop();
+    rebuild(&pair.a);
+    pair.start();
+    pair.wait_for("connected");
+    Qemu::holding(&pair.a).quit();
+    wait_for_holders(&pair.a, &[]);
+    assert!(try_open(&pair.a).is_err(), "the old holder was let in");
+}
+
 /// A rebuilt server twice gets its old disk, which knows of a writer. `check` is given the log each time.
 fn put_in_a_disk_that_knows_a_writer(pair: &Pair, check: impl Fn(&Value)) {
     let mut holder = pair.a.client();

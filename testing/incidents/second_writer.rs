@@ -234,3 +234,22 @@ fn a_daemon_that_has_no_descriptor_for_a_look_at_a_client_does_not_take_it_for_a
         }
     }
 }
+
+/// Open bug T137.
+#[test]
+#[should_panic = "gave Some(0), not 1"]
+fn a_fenced_programs_worker_that_names_itself_is_fenced_too() {
+    let fork = "if os.fork(): sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+os.write(os.open('/proc/self/comm', os.O_WRONLY), b'flusher')";
+    assert_stays_fenced(&exclusive().start().a, fork);
+}
+
+/// Open bug K21.
+#[test]
+#[should_panic = "gave Some(0), not 1"]
+fn a_second_qemu_at_the_holders_address_is_refused() {
+    let (pair, address) = start_for_other_hosts(exclusive());
+    let mut holder = Qemu::attach_with(pair.b.command("qemu-io"), &address);
+    assert!(holder.write(100, 1));
+    import(&pair, &pair.b, &address.export("").to_string()).refused();
+}

@@ -65,6 +65,7 @@ impl Writes {
             (met.verdict, met.spared_by_peer(versions))
         {
             self.late.switching(now, &spared);
+            self.unseen.lost_track(now);
         }
         if matches!(met.verdict, Verdict::Follow(_)) {
             self.unseen.lost_track(now);

@@ -243,3 +243,17 @@ fn a_switch_a_freeze_and_a_verify_do_not_wait_for_it() {
     pair.command(B, Command::Verify(0..u32::MAX)).unwrap();
     assert!(!holds_others_up(&pair, client));
 }
+
+#[test]
+fn a_write_waits_for_its_client_if_the_peer_has_discarded_its_hole_in_a_cut() {
+    for side in Side::BOTH {
+        strand(Pair::level(1), side, |pair| {
+            pair.separate();
+            let cells = pair.layout().block(BLOCK);
+            let discard = pair.start_discard(side.peer(), cells);
+            pair.wait_for(discard).unwrap();
+            pair.heal_until(State::Connected);
+            pair.read(side.peer(), BLOCK)
+        });
+    }
+}
