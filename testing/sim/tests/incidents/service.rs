@@ -813,3 +813,10 @@ fn a_woken_sellers_old_note_does_not_end_the_alarm() {
     depot.pair.pause(B, false);
     depot.run_for(1);
 }
+
+/// Open: T138.
+#[test]
+#[should_panic = "B stops, though it has served for longer"]
+fn the_later_seller_stops_although_a_daemon_pauses_as_the_two_meet() {
+    service::run(2_000_003_014_090, false);
+}
