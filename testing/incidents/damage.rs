@@ -257,6 +257,8 @@ fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
     let image = pair.scratch().join("salvage.img");
     pair.a.run("export", &[text(&image), "--salvage"]).ok();
     record.assert_in_image(&image);
+    let again = pair.a.run("export", &[text(&image), "--salvage", "--overwrite"]);
+    assert_mentions(&again.refused(), "replaces no other");
 }
 
 #[test]

@@ -213,9 +213,15 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
         })?;
         Export::Copy(snapshot.copy_id()?)
     } else if is_salvaged {
+        // The damaged part may be all that shows whether this disk was ever filled.
+        ensure!(
+            !image.replaces_file(),
+            "the store's log is damaged, so its image replaces no other; name a new file"
+        );
         eprintln!(
             "WARNING: a part of the store's log is damaged, so this image lacks the writes in that part, \
-             and has later ones. Nothing shows which blocks are old, so check it before any use."
+             and may lack all later ones. Nothing shows which blocks are old, so check it before any use, \
+             and keep this node's files."
         );
         Export::Volume
     } else {
