@@ -23,7 +23,7 @@ Linux delays that acknowledgement by 40 ms, but not once its program has read a 
 
 ## What else was tried
 
-At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s. And with a look at the socket every 2 ms, writers of one block left a bystander under a quarter of its speed. It is now every 0.25 ms.
+At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s. And with a look at the socket every 2 ms, writers of one block left a bystander under a quarter of its speed. It is now every 0.25 ms, but that test still failed 1 run of 5 under load, and 6 of 6 with two bytes for the second question too. So the 10 ms are back for a follower's answer to its leader: a successor on the leader that writes so soon can still be overwritten.
 
 To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
 
