@@ -235,9 +235,8 @@ fn a_daemon_that_has_no_descriptor_for_a_look_at_a_client_does_not_take_it_for_a
     }
 }
 
-/// Open bug T137.
+/// T137.
 #[test]
-#[should_panic = "gave Some(0), not 1"]
 fn a_fenced_programs_worker_that_names_itself_is_fenced_too() {
     let fork = "if os.fork(): sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 os.write(os.open('/proc/self/comm', os.O_WRONLY), b'flusher')";

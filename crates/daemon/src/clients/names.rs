@@ -103,7 +103,7 @@ impl Names {
         let process = parse_process_key(key).and_then(|(_, pid, started)| {
             Process::with(pid.as_raw_pid().cast_unsigned()).filter(|it| Some(it.started) == started)
         });
-        process.and_then(|it| self.machine.forkers(&it).pop()).unwrap_or_else(|| key.to_owned())
+        process.map_or_else(|| key.to_owned(), |it| self.machine.key_of(&it.first_of_program()))
     }
 
     pub(super) fn next_found(&self) -> Option<(Connection, io::Result<Client>)> {
@@ -179,16 +179,17 @@ impl Machine {
         self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
     }
 
-    fn forkers(&self, process: &Process) -> Vec<String> {
-        process.forkers().map(|it| process_key(&self.boot_id, it.pid, Some(it.started))).collect()
+    fn key_of(&self, process: &Process) -> String {
+        process_key(&self.boot_id, process.pid, Some(process.started))
     }
 
     fn process(&self, pid: u32, process: Option<Process>, uid: u32, manner: Manner) -> Client {
         let command = process.as_ref().map_or("a process", |it| &it.command);
         let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
         let by_command = process.as_ref().and_then(|it| nbd_client_key(&self.boot_id, it));
-        let forkers = process.as_ref().map_or(Vec::new(), |it| self.forkers(it));
-        let run = forkers.last().cloned().unwrap_or_else(by_pid);
+        let forkers =
+            process.iter().flat_map(Process::forkers).map(|it| self.key_of(&it)).collect();
+        let run = process.as_ref().map_or_else(by_pid, |it| self.key_of(&it.first_of_program()));
         let likeness = match by_command.as_ref().zip(process.as_ref()) {
             // Only the child that it has forked, or the very same process, connects again.
             Some((key, own)) if !own.is_fork => {

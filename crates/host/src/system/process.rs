@@ -66,14 +66,18 @@ impl Process {
         (!line.is_empty()).then_some((uid, line))
     }
 
-    /// Those that forked this one as a worker, up to the one that started its program. A worker that
-    /// has outlived its parent has been adopted by another program, and has none.
+    /// Those that may have forked this one, up to one that has started a program. Nothing shows
+    /// whether a parent has only adopted its child.
     pub fn forkers(&self) -> impl Iterator<Item = Process> {
-        let forker = |child: &Process| {
-            let parent = child.is_fork.then(|| Process::with(child.parent))??;
-            (parent.command == child.command).then_some(parent)
-        };
+        let forker = |child: &Process| child.is_fork.then(|| Process::with(child.parent))?;
         std::iter::successors(forker(self), forker)
+    }
+
+    /// The first process that is surely of its program. A parent of another name may be an adopter,
+    /// whose other children are strangers.
+    pub fn first_of_program(&self) -> Process {
+        let namesakes = self.forkers().take_while(|it| it.command == self.command);
+        namesakes.last().unwrap_or_else(|| self.clone())
     }
 
     fn read(pid: u32) -> io::Result<Process> {

@@ -898,7 +898,8 @@ impl Hold {
         let (writer, mut is_news) = (&self.connections[&writer].client, false);
         for known in self.saved.clients.iter_mut().filter(|it| has_made_way(it)) {
             // A fence would cover the writer's own program.
-            let role = if writer.is_kin_of(&known.client) { Role::Gone } else { Role::Fenced };
+            let is_own = writer.is_kin_of(&known.client) && writer.run() == known.client.run();
+            let role = if is_own { Role::Gone } else { Role::Fenced };
             is_news |= std::mem::replace(&mut known.role, role) != role;
         }
         if is_news {
