@@ -11,6 +11,7 @@ use super::readable::{AlreadyRead, Readable};
 use super::recording::Recording;
 use super::snapshots::Snapshots;
 use super::state::Session;
+use super::surroundings::Surroundings;
 use super::verify::Verifier;
 use crate::api::{Lane, Notice};
 use crate::feed::{Inbound, Outbound};
@@ -110,6 +111,7 @@ impl Session {
             holding,
             verifier: Verifier::default(),
             readable: Readable::default(),
+            surroundings: Surroundings::begin(&mut parts.versions, &parts.out),
             leaving: Leaving::default(),
             recording: Recording::default(),
             disk_proof: Default::default(),

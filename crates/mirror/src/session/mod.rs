@@ -10,8 +10,9 @@
 //! `state` has the session itself, `beginning` its start, `peer` what it does with messages and in each
 //! turn, and `serving` what it means for clients. `pulses` and `comparison` say how the two nodes stand.
 //! `holding` passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
-//! `readable` comes before a full disk gives up a version, and `leaving` before a node gives up
-//! a disk that works. `recording` follows a decision. `snapshots` keeps the two lists of those the same.
+//! `readable` comes before a full disk gives up a version, `surroundings` before a copy shrinks, and
+//! `leaving` before a node gives up a disk that works.
+//! `recording` follows a decision. `snapshots` keeps the two lists of those the same.
 
 mod beginning;
 mod comparison;
@@ -30,6 +31,7 @@ mod recording;
 mod serving;
 mod snapshots;
 mod state;
+mod surroundings;
 mod verify;
 
 pub use self::leaving::Leave;

@@ -4,7 +4,7 @@ use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Room, Set, SetOp, VersionId};
 
 use super::catalogue::Copy;
 use super::fetching::Scratch;
-use super::space::{Remedy, Shrinking};
+use super::space::{Offer, Remedy, Shrinking};
 use super::state::{BRIEFLY, Versions};
 use crate::api::{Act, CopyId, Notice};
 
@@ -15,7 +15,8 @@ impl Versions {
     ///
     /// No file system or database can be read without its surroundings, and two equal disks fill up
     /// together, perhaps in a cut. So the first node always keeps them, and the second gives them up
-    /// only if the first is known to have the copy, and has told of no damaged block.
+    /// only if the first is known to have the copy, and has told of no damaged block. While they are
+    /// linked, the first also reads each slice before it goes.
     pub(super) fn shrinkable_copy(&self) -> Option<(CopyId, VersionId)> {
         let is_second =
             self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
@@ -48,8 +49,8 @@ impl Versions {
     }
 
     fn note_shrinking(&mut self, version: VersionId) {
-        let (unvisited, overwritten) = ((0..self.volume_blocks).into(), BlockSet::new());
-        self.space.shrinking.insert(version, Shrinking { unvisited, overwritten });
+        let unvisited = (0..self.volume_blocks).into();
+        self.space.shrinking.insert(version, Shrinking { unvisited, ..Shrinking::default() });
     }
 
     /// False if no copy has anything left to give up.
@@ -64,7 +65,7 @@ impl Versions {
             self.note_shrinking(version);
             self.stop_fetching_surroundings(version);
         }
-        if !self.give_up_slice(version, |it| &mut it.unvisited) {
+        if !self.give_up_slice(id, version, |it| &mut it.unvisited) {
             self.space.awaits_map = Some(Remedy::ShrinkCopy);
         }
         true
@@ -92,12 +93,18 @@ impl Versions {
             return;
         }
         self.space.shrinking.retain(|&it, _| self.store.contents().has(it));
+        let may_ask_again =
+            |it: &&mut Shrinking| self.space.keeper_can_be_asked && self.now >= it.withheld.1;
+        for it in self.space.shrinking.values_mut().filter(may_ask_again) {
+            it.unvisited.union_with(&std::mem::take(&mut it.withheld.0));
+        }
         let due = self.space.shrinking.iter().filter(|(_, it)| !it.overwritten.is_empty());
         let has_frozen = self.space.frozen.keys().any(|&it| self.contents().has(it));
         let is_needed = self.is_nearly_full() && !has_frozen;
         for version in Vec::from_iter(due.map(|(&version, _)| version)) {
-            if is_needed && self.copies_kept_by_peer().any(|it| it.version == Some(version)) {
-                self.give_up_slice(version, |it| &mut it.overwritten);
+            let copy = self.copies_kept_by_peer().find(|it| it.version == Some(version));
+            if let Some(id) = copy.filter(|_| is_needed).map(|it| it.listing.id) {
+                self.give_up_slice(id, version, |it| &mut it.overwritten);
             } else if let Some(it) = self.space.shrinking.get_mut(&version) {
                 it.unvisited.union_with(&std::mem::take(&mut it.overwritten));
             }
@@ -107,23 +114,67 @@ impl Versions {
     /// False if the map says "later".
     fn give_up_slice(
         &mut self,
+        copy: CopyId,
         version: VersionId,
         of: fn(&mut Shrinking) -> &mut BlockSet,
     ) -> bool {
+        if self.space.offer.is_some() {
+            return true;
+        }
         let mut left = of(self.space.shrinking.get_mut(&version).expect("it is shrunk")).clone();
         let from = left.first().unwrap_or(u32::MAX);
         let Some((kept, end)) = self.map().changed_from(version, from) else { return false };
         let beyond = left.within(end..self.volume_blocks);
         left.subtract(&beyond);
         let Some(blocks) = self.take_own_data(version, &mut left, kept) else { return false };
+        let blocks = blocks.without(&self.space.shrinking[&version].withheld.0);
+        if self.space.keeper_can_be_asked && !blocks.is_empty() {
+            left.union_with(&blocks);
+            self.space.offer = Some(Offer { copy, version, blocks, is_sent: false });
+        } else {
+            self.give_up_blocks(version, blocks);
+        }
         self.space.shrinking.entry(version).and_modify(|it| *of(it) = left.union(&beyond));
         self.goes_on.set(true);
+        true
+    }
+
+    pub(super) fn give_up_blocks(&mut self, version: VersionId, blocks: BlockSet) {
         if !blocks.is_empty() {
             self.share(self.volume(), version, blocks.clone());
             // Nobody asks for them any more.
             let lost = self.set(Set::Lost(version)).intersection(&blocks);
             self.edit(Set::Lost(version), SetOp::Subtract, lost);
             self.edit(Set::Unknown(version), SetOp::Union, blocks);
+        }
+    }
+
+    /// As a session begins or ends. What was overwritten in one goes unasked only if a write needs its room.
+    pub(crate) fn set_keeper_can_be_asked(&mut self, can_be_asked: bool) {
+        (self.space.keeper_can_be_asked, self.space.offer) = (can_be_asked, None);
+        for it in self.space.shrinking.values_mut() {
+            it.unvisited.union_with(&std::mem::take(&mut it.overwritten));
+        }
+    }
+
+    pub(crate) fn take_question_for_keeper(&mut self) -> Option<(CopyId, BlockSet)> {
+        let offer = self.space.offer.as_mut().filter(|it| !it.is_sent)?;
+        offer.is_sent = true;
+        Some((offer.copy, offer.blocks.clone()))
+    }
+
+    /// False if it was not asked.
+    pub(crate) fn keeper_has_read(&mut self, sound: &BlockSet) -> bool {
+        let Some(Offer { version, blocks, .. }) = self.space.offer.take_if(|it| it.is_sent) else {
+            return false;
+        };
+        let is_kept = self.copies_kept_by_peer().any(|it| it.version == Some(version));
+        if let Some(it) = self.space.shrinking.get_mut(&version).filter(|_| is_kept) {
+            it.unvisited.subtract(&blocks);
+            it.overwritten.subtract(&blocks);
+            it.withheld.0.union_with(&blocks.clone().without(sound));
+            it.withheld.1 = self.now + self.config.periods().hung_disk();
+            self.give_up_blocks(version, blocks.intersection(sound));
         }
         true
     }

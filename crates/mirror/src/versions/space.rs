@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use twinvol_store::{BlockSet, VersionId};
 
+use crate::api::CopyId;
+
 #[derive(Default)]
 pub(super) struct Space {
     /// What the store's blocks may take in all, as last measured.
@@ -24,6 +26,9 @@ pub(super) struct Space {
     /// Something found no room, and there is still none.
     pub(super) is_full: bool,
     pub(super) shrinking: BTreeMap<VersionId, Shrinking>,
+    /// The peer is linked, and reads each slice of a copy before this node gives that up.
+    pub(super) keeper_can_be_asked: bool,
+    pub(super) offer: Option<Offer>,
     /// A full disk says "no" only now and then, and the map has to be asked again in each turn.
     pub(super) awaits_map: Option<Remedy>,
 }
@@ -34,11 +39,22 @@ pub(super) enum Remedy {
 }
 
 /// Where a copy that gives up its surroundings may still hold some.
+#[derive(Default)]
 pub(super) struct Shrinking {
     /// This run has not looked there. It does so as far as room is wanted.
     pub(super) unvisited: BlockSet,
     /// The volume has been written there. It looks at once.
     pub(super) overwritten: BlockSet,
+    /// The peer could not read these, and is not asked again before that time.
+    pub(super) withheld: (BlockSet, Duration),
+}
+
+/// A slice of a copy, which goes as far as the peer can read it.
+pub(super) struct Offer {
+    pub(super) copy: CopyId,
+    pub(super) version: VersionId,
+    pub(super) blocks: BlockSet,
+    pub(super) is_sent: bool,
 }
 
 impl Space {

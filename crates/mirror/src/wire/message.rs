@@ -107,6 +107,7 @@ families! {
     #[serde(with = "tagged")] Growth(super::growth::GrowthMessage): several,
     Advance(super::advance::AdvanceMessage): several,
     #[serde(with = "tagged")] Generations(super::standing::Generations): one,
+    #[serde(with = "tagged")] Surroundings(super::verify::SurroundingsMessage): several,
 }
 
 impl Program {

@@ -8,7 +8,7 @@ use twinvol_store::BlockSet;
 
 use super::basics::Hash;
 use super::forms::packed;
-use crate::api::Verification;
+use crate::api::{CopyId, Verification};
 
 #[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
 #[cbor(map)]
@@ -51,6 +51,18 @@ pub(crate) enum ReadableMessage {
         #[n(0)]
         is_readable: bool,
     },
+}
+
+/// See `session::surroundings`.
+#[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
+#[cbor(map)]
+pub(crate) enum SurroundingsMessage {
+    /// Read these blocks of this copy.
+    #[n(0)]
+    Ask(#[n(0)] CopyId, #[cbor(n(1), with = "packed")] BlockSet),
+    /// Those of them that could be read.
+    #[n(1)]
+    Sound(#[cbor(n(0), with = "packed")] BlockSet),
 }
 
 /// See `session::leaving`.

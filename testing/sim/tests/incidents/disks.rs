@@ -177,6 +177,23 @@ fn a_read_that_fails_with_the_whole_disk_leaves_no_block_called_damaged() {
     }
 }
 
+/// T142.
+#[test]
+fn a_disk_that_fails_as_a_whole_is_not_said_to_have_lost_blocks() {
+    for (seed, latency) in (0..10).flat_map(|seed| [1, 2, 200].map(|it| (seed, millis(it)))) {
+        let mut pair = filled_pair(seed);
+        pair.run_for(millis(1500));
+        pair.read(A, 4);
+        pair.break_disk(A);
+        pair.set_disk_latency(A, latency);
+        let read = pair.start_read(A, Export::Volume, 12..15);
+        pair.write(A, 1);
+        assert!(pair.wait_for(read).is_ok());
+        pair.run_for(millis(3000));
+        assert!(!has_problem(&pair, A, Problem::BlocksLost), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_damaged_block_is_not_replaced_by_another_version() {
     let mut pair = filled_pair(9);

@@ -428,18 +428,62 @@ fn one_sale_costs_a_full_disk_only_a_part_of_its_replica() {
     assert!(copies(&pair, B).iter().any(|it| it.replica), "all of the replica has gone");
 }
 
-/// Open: T134.
+/// T134.
 #[test]
-#[should_panic = "neither node has it"]
 fn a_copy_gives_up_no_block_that_has_rotted_unread_on_its_linked_keeper() {
-    let (mut pair, copy, losers) = with_a_copy(16);
+    for (seed, seller) in (10..20).flat_map(|seed| [(seed, B), (seed, A)]) {
+        let (mut pair, copy, losers) = with_a_copy(seed);
+        pair.run_for(millis(3000));
+        assert!(pair.damage_block(A, 5, true));
+        pair.limit_disk(B, Some(0));
+        (0..32).for_each(|block| _ = pair.write(seller, block));
+        assert!(only_copy(&pair, B).unreadable_blocks > 0);
+        pair.limit_disk(B, None);
+        pair.run_for(millis(5000));
+        assert!(pair.try_read(A, Export::Copy(copy), 5).is_ok(), "neither node has it");
+        assert_eq!(pair.read_copy(A, copy, 5), losers[5]);
+    }
+}
+
+/// T134. What was about to be asked must not go unasked between two meetings.
+#[test]
+fn a_copy_gives_up_no_rotten_block_if_the_link_is_reset_while_its_keeper_reads() {
+    for rotten in 8..32 {
+        let (mut pair, copy, losers) = with_a_copy(16);
+        pair.run_for(millis(3000));
+        assert!(pair.damage_block(A, rotten, true));
+        pair.limit_disk(B, Some(0));
+        pair.set_disk_latency(A, millis(5));
+        for block in 0..32 {
+            let write = pair.begin_write(B, block);
+            pair.run_for(millis(2));
+            pair.reset_link();
+            _ = pair.wait_for(write);
+            pair.run_for(millis(500));
+        }
+        pair.limit_disk(B, None);
+        pair.run_for(millis(5000));
+        assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    }
+}
+
+/// T134. In a cut the keeper cannot be asked.
+#[test]
+fn a_block_that_one_node_gave_up_and_the_other_cannot_read_raises_the_alarm() {
+    let setup = Setup { reserve_blocks: Some(4), ..crate::tight(16) };
+    let (mut pair, ..) = given_a_copy(crate::filled_with(setup));
     pair.run_for(millis(3000));
     assert!(pair.damage_block(A, 5, true));
+    pair.separate();
     overwrite_on_a_full_disk(&mut pair, B);
     pair.limit_disk(B, None);
+    pair.heal_until(State::Connected);
     pair.run_for(millis(5000));
-    assert!(pair.try_read(A, Export::Copy(copy), 5).is_ok(), "neither node has it");
-    assert_eq!(pair.read_copy(A, copy, 5), losers[5]);
+    for side in Side::BOTH {
+        pair.power_cycle(side);
+        pair.heal_until(State::Connected);
+        assert!(has_problem(&pair, side, Problem::BlocksLost));
+    }
 }
 
 /// T84.

@@ -77,16 +77,13 @@ impl Node {
 
     pub(super) fn report_damaged_copies(&self, problems: &mut Problems) {
         let versions = &self.parts.versions;
-        // A copy's own blocks are sales that no other version has.
+        // A copy's own blocks are sales that no other version has, and cannot be read without the rest.
         for (version, lost) in versions.contents().lost() {
             let mut copies = versions.catalogue().copies().iter();
             let Some(copy) = copies.find(|it| it.version == Some(version)) else { continue };
-            // A large copy's map is not in memory, so any of its blocks may be its own.
-            let (id, map) = (copy.listing.id, versions.set(Set::Changed(version)));
-            let has_map = map.len() >= copy.listing.changed_blocks;
-            let blocks = if has_map { lost.intersection(map).len() } else { lost.len() };
+            let (id, blocks) = (copy.listing.id, lost.len());
             let sentence = format!(
-                "{blocks} block(s) that only copy {id} has are damaged here and could not be had from the \
+                "{blocks} block(s) of copy {id} are damaged here and could not be had from the \
                  other node so far; check the link and both disks, and if that lasts, save the rest with \
                  `twinvol export --copy ID --zero-unreadable` and release it"
             );

@@ -1,0 +1,84 @@
+//! Before a copy gives up a slice of its surroundings, the linked peer reads that slice in its own instance.
+//! What it cannot read stays here, and is mended from here.
+//!
+//! The answer waits for no repair. That comes after the writes under way, which may be waiting for this room.
+
+use twinvol_store::{Block, BlockSet, Set};
+
+use crate::api::{CopyId, Lane, LinkLoss};
+use crate::out::Out;
+use crate::reader::{Job, Reader, SessionJob};
+use crate::versions::Versions;
+use crate::wire::{SurroundingsMessage, require};
+
+/// On the node that keeps the whole copy.
+struct Reading {
+    copy: CopyId,
+    left: BlockSet,
+    is_under_way: bool,
+    sound: BlockSet,
+}
+
+#[derive(Default)]
+pub(super) struct Surroundings {
+    reading: Option<Reading>,
+}
+
+impl Surroundings {
+    /// 0.2.0 does not know the question.
+    pub(super) fn begin(versions: &mut Versions, out: &Out) -> Surroundings {
+        let question = SurroundingsMessage::Ask(CopyId(0), BlockSet::new());
+        versions.set_keeper_can_be_asked(out.peer_knows(&question.into()));
+        Surroundings::default()
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        versions: &mut Versions,
+        message: SurroundingsMessage,
+    ) -> Result<(), LinkLoss> {
+        match message {
+            SurroundingsMessage::Ask(copy, left) => {
+                let left = left.within(0..versions.volume_blocks());
+                let reading = Reading { copy, left, is_under_way: false, sound: BlockSet::new() };
+                require(self.reading.replace(reading).is_none())
+            }
+            SurroundingsMessage::Sound(blocks) => require(versions.keeper_has_read(&blocks)),
+        }
+    }
+
+    pub(super) fn poll(&mut self, versions: &mut Versions, out: &mut Out, reader: &mut Reader) {
+        /// A read takes whole chunks of the question, until it has so many blocks.
+        const BLOCKS_READ: u64 = 256;
+        if let Some((copy, blocks)) = versions.take_question_for_keeper() {
+            out.send(Lane::Control, SurroundingsMessage::Ask(copy, blocks));
+        }
+        let Some(reading) = self.reading.as_mut().filter(|it| !it.is_under_way) else { return };
+        let copy = versions.fillable_copy(reading.copy).filter(|_| !reading.left.is_empty());
+        if let Some(version) = copy.map(|it| it.version()) {
+            let blocks =
+                reading.left.take_front(BLOCKS_READ).without(versions.set(Set::Missing(version)));
+            let Some(entries) = versions.map().slots_among(version, &blocks) else {
+                return reading.left.union_with(&blocks);
+            };
+            reading.is_under_way = !entries.is_empty();
+            let job = Job::Session(out.link, SessionJob::Surroundings);
+            match reading.is_under_way {
+                true => reader.start(versions, entries, job),
+                false => out.goes_on = true,
+            }
+        } else {
+            // A power loss would undo a repair that is not yet durable.
+            let sound = std::mem::take(&mut reading.sound).without(&reader.blocks_being_mended());
+            out.send(Lane::Control, SurroundingsMessage::Sound(sound));
+            self.reading = None;
+        }
+    }
+
+    pub(super) fn read(&mut self, blocks: &[Block]) {
+        let Some(reading) = &mut self.reading else { return };
+        reading.is_under_way = false;
+        let sound = blocks.iter().filter(|it| it.data.is_some());
+        sound.for_each(|it| reading.sound.insert(it.number));
+    }
+}
