@@ -36,6 +36,7 @@ pub(super) struct Runner {
     done_at: Duration,
     may_refuse: bool,
     is_mounted: bool,
+    is_detaching: bool,
     sale: Option<RequestId>,
     next_sale: Duration,
     pub(super) attached_at: Duration,
@@ -59,7 +60,7 @@ impl Runner {
             (self.started_at, self.attached_at, self.next_sale) = (now, now, now);
             self.report.never_mounted = true;
         }
-        self.is_mounted &= task != Task::Detach;
+        self.is_detaching = task == Task::Detach;
         let longest = if rng.bool() { 200 } else { 3000 };
         self.done_at = now + Duration::from_millis(rng.u64(..longest));
         (self.may_refuse, self.report.trouble) = (task == Task::Yield, None);
@@ -93,7 +94,8 @@ impl Runner {
                 self.fail(trouble);
             }
         }
-        let is_needed = self.is_mounted && ailments.mount_is_busy && !self.report.is_leaving;
+        let must_go = self.report.is_leaving || self.is_detaching;
+        let is_needed = self.is_mounted && ailments.mount_is_busy && !must_go;
         if is_kept && !is_needed {
             self.detach(world, side);
         }
