@@ -24,8 +24,6 @@ From reading the core:
 
 ## From the tests of the later fixes
 
-- `service stop` once exited 0 beside a kept device, while a container went on writing.
-- The service's judge takes any answer at the address of an unlinked node as reason enough for no alarm.
 - The oracle lets any copy with holes excuse any count of damage in `verify`.
 - In the storm, a stall that ended a second before a split explains it.
 - Fences go by the process id, so a forked worker may get back in.

@@ -1,18 +1,22 @@
 # T76a: A woken seller's old note ends the alarm for a moment
 
-Status: open
+Status: fixed
 Found by: seed 2000003013787 `--service`.
 
 ## Cause
 
 A daemon that wakes sends the note from before its pause, until its runner has reported again.
 
-In seed 2000003014090 a daemon pauses just as two sellers meet, and the other stops when it wakes. That looks like the old note's bid. A real daemon should drop that before it has a new link, but this has not been shown.
-
 ## Fix
 
-None has been tried. Holding the note back would also hold back the settling of two sellers.
+The node [keeps no note](T138-a-pause-as-two-sellers-meet.md) for the next session. And after a pause, a start or the end of its runner's connection, the service sends none until it has a fresh report. That is one which follows the last within 2 s, by both clocks.
+
+Holding the note back had been rejected, since it holds back the settling of two sellers too. So it ends after 2 s. Sending "not serving" meanwhile would have raised a false alarm after each short pause.
 
 ## Test
 
-`a_woken_sellers_old_note`, expected to fail.
+`a_woken_sellers_old_note`.
+
+## Cost
+
+The two services link up to 0.2 s later after a pause or a start, or 2 s later without a runner.

@@ -98,6 +98,11 @@ pub(crate) enum Goal {
 }
 
 impl Note {
+    /// Although it counts as idle. A runner that has fallen silent may be the volume's holder.
+    pub(crate) fn may_have_device(&self) -> bool {
+        self.is_kept || (self.unfit == Some(Unfit::NoRunner) && self.other_holder.is_some())
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("memory takes it")
     }

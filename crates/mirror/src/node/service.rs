@@ -34,10 +34,13 @@ impl Node {
         }
     }
 
-    /// The peer gets it now, and again at the start of each session.
-    pub fn set_service_note(&mut self, note: Vec<u8>) {
-        self.memory.service.ours = Some(note);
-        self.send_service_note();
+    /// The peer gets it unless it has it from this session. None is kept for the next, when it may be false.
+    pub fn send_service_note(&mut self, note: Vec<u8>) {
+        if self.phase.session().is_some() && self.memory.service.ours.as_ref() != Some(&note) {
+            self.memory.service.ours = Some(note.clone());
+            self.parts.out.send(Lane::Control, ServiceNote { note });
+            self.parts.out.goes_on = true;
+        }
     }
 
     pub fn peers_service_note(&self) -> Option<&[u8]> {
@@ -45,9 +48,9 @@ impl Node {
         (self.phase.session().is_some() && *link == self.parts.out.link).then_some(note)
     }
 
-    /// Cheap. It changes whenever [`Self::peers_service_note`] does.
+    /// Cheap. It changes whenever [`Self::peers_service_note`] does, and when a session needs ours.
     pub fn service_news(&self) -> Option<u64> {
-        self.peers_service_note().map(|_| self.memory.service.received)
+        self.phase.session().map(|_| self.memory.service.news)
     }
 
     pub fn set_service_holds(&mut self, holds: bool) {
@@ -70,15 +73,13 @@ impl Node {
         self.parts.out.goes_on = true;
     }
 
-    pub(super) fn send_service_note(&mut self) {
-        if let (Some(note), Some(_)) = (self.memory.service.ours.clone(), self.phase.session()) {
-            self.parts.out.send(Lane::Control, ServiceNote { note });
-            self.parts.out.goes_on = true;
-        }
+    pub(super) fn ask_for_service_note(&mut self) {
+        let notes = &mut self.memory.service;
+        (notes.ours, notes.news) = (None, notes.news + 1);
     }
 
     pub(super) fn receive_service_note(&mut self, ServiceNote { note }: ServiceNote) {
         let notes = &mut self.memory.service;
-        (notes.theirs, notes.received) = (Some((self.parts.out.link, note)), notes.received + 1);
+        (notes.theirs, notes.news) = (Some((self.parts.out.link, note)), notes.news + 1);
     }
 }

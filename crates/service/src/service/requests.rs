@@ -218,11 +218,12 @@ impl Service {
     /// Whether the goal has been reached. A stop is recorded only then, so one that is refused leaves nothing.
     fn reach(&mut self, goal: &Goal, [ours, theirs]: [Stage; 2]) -> bool {
         match (goal, &self.theirs) {
+            _ if self.awaits_runner() => false,
             (Goal::Anywhere, _) => ours == Stage::Running || theirs == Stage::Running,
             (Goal::On(node), _) => Stage::Running == if *node == self.name { ours } else { theirs },
             (Goal::Nowhere, _) if [ours, theirs] != [Stage::Idle; 2] => false,
-            (Goal::Nowhere, _) if self.kept().is_some() => false,
-            (Goal::Nowhere, Some(theirs)) if theirs.is_kept => false,
+            (Goal::Nowhere, _) if self.ours.may_have_device() => false,
+            (Goal::Nowhere, Some(theirs)) if theirs.may_have_device() => false,
             (Goal::Nowhere, None) => {
                 self.record.is_stopped_apart = !self.record.wish.is_stopped;
                 true

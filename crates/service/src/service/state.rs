@@ -27,8 +27,9 @@ pub struct Service {
 
     /// Its last report, while it is connected.
     pub(super) runner: Option<Report>,
-    /// Until then, a runner that is not connected may yet turn out to serve.
+    /// After a start, a pause or the end of its connection, a fresh report is awaited until then.
     pub(super) runner_is_due: Duration,
+    pub(super) reported_at: Duration,
     /// When its last connection ended.
     pub(super) last_stage: Stage,
     /// When this node was last back from so long an outage that the standby may have taken over.
@@ -52,7 +53,6 @@ pub struct Service {
     pub(super) ours: Note,
     /// The peer's, on the present link. The two count as linked while there is one.
     pub(super) theirs: Option<Note>,
-    pub(super) told: Option<Note>,
     pub(super) linked_at: Duration,
     pub(super) absence: Absence,
 
@@ -144,6 +144,11 @@ impl Service {
             Some(Task::Yield | Task::Halt | Task::Detach) => Stage::Stopping,
             None => self.runner.as_ref().map_or(Stage::Idle, |it| it.stage),
         }
+    }
+
+    /// What it knows of its runner may be out of date, so it tells nobody.
+    pub(super) fn awaits_runner(&self) -> bool {
+        self.record.has_service() && self.now < self.runner_is_due
     }
 
     pub(super) fn peers_stage(&self) -> Stage {

@@ -50,6 +50,7 @@ impl Service {
             acts: Vec::new(),
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
+            reported_at: now,
             last_stage: Stage::Idle,
             woke_at: None,
             order: None,
@@ -57,7 +58,6 @@ impl Service {
             failures: Failures::default(),
             ours: Note::default(),
             theirs: None,
-            told: None,
             linked_at: now,
             absence: Absence { since: now, ..Absence::default() },
             request_moved_at: now,
@@ -79,6 +79,10 @@ impl Service {
         self.record.plan = Some(report.plan.clone());
         self.note_outage(now, report.unheard);
         // The first report after a pause may have been made long before its end.
+        let gap = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
+        if gap.max(report.unheard) <= LONGEST_GAP {
+            self.runner_is_due = Duration::ZERO;
+        }
         let before_outage = self
             .woke_at
             .map_or(Duration::ZERO, |at| report.served.saturating_sub(now.saturating_sub(at)));
@@ -137,7 +141,7 @@ impl Service {
         let gap = now.saturating_sub(std::mem::replace(&mut self.now, now));
         self.note_outage(now, gap);
         if gap > LONGEST_GAP {
-            self.absence.address_heard_at = now;
+            (self.absence.address_heard_at, self.runner_is_due) = (now, now + RUNNER_GRACE);
         }
         self.look(node);
         self.count_time_apart(gap.min(LONGEST_GAP));
@@ -148,8 +152,8 @@ impl Service {
         }
         self.follow_request();
         self.update_note();
-        if self.told.as_ref() != Some(&self.ours) {
-            node.set_service_note(self.told.insert(self.ours.clone()).encode());
+        if !self.awaits_runner() {
+            node.send_service_note(self.ours.encode());
         }
         node.set_service_holds(
             self.stage().may_have_mount()

@@ -34,6 +34,7 @@ pub struct Depot {
 struct Room {
     service: Option<Service>,
     saved: Record,
+    has_runner: bool,
     is_paused: bool,
     /// The daemon has been told to stop.
     stop: Option<CommandId>,
@@ -268,8 +269,14 @@ impl Depot {
         let (runner, time) = (&mut self.runners[side], self.pair.now());
         runner.report.plan.clone_from(&self.plan);
         runner.report.tells_seniority = !self.ailments[side].hides_seniority;
-        runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
-        service.hear_runner(now, Some(self.runners[side].report.clone()));
+        let had_runner =
+            std::mem::replace(&mut room.has_runner, !self.ailments[side].runner_is_silent);
+        if room.has_runner {
+            runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
+            service.hear_runner(now, Some(runner.report.clone()));
+        } else if had_runner {
+            service.hear_runner(now, None);
+        }
         if self.pair.hears_resting_peer(side) {
             service.hear_of_peer(now);
         }

@@ -21,6 +21,8 @@ pub struct Ailments {
     pub fence_is_slow: bool,
     /// It has yet to notice what becomes of its device.
     pub runner_lags: bool,
+    /// It has no connection to its daemon, and its units run on.
+    pub runner_is_silent: bool,
     /// Its report has waited 10 s for the daemon.
     pub report_is_old: bool,
     /// As 0.2.0 does.

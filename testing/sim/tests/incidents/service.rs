@@ -798,9 +798,7 @@ fn a_stop_that_the_peers_kept_device_refuses_leaves_the_seller_alone() {
     assert_eq!(depot.sellers(), [A]);
 }
 
-/// Open: T76a.
 #[test]
-#[should_panic = "A's health does not say so"]
 fn a_woken_sellers_old_note_does_not_end_the_alarm() {
     let mut depot = without_address();
     move_to_b(&mut depot).unwrap();
@@ -814,9 +812,39 @@ fn a_woken_sellers_old_note_does_not_end_the_alarm() {
     depot.run_for(1);
 }
 
-/// Open: T138.
 #[test]
-#[should_panic = "B stops, though it has served for longer"]
 fn the_later_seller_stops_although_a_daemon_pauses_as_the_two_meet() {
     service::run(2_000_003_014_090, false);
+}
+
+#[test]
+fn a_stop_is_not_confirmed_while_the_sellers_runner_is_silent() {
+    for asked in [A, B] {
+        let mut depot = Depot::serving(1, Depot::usual_plan());
+        depot.ailments[A].runner_is_silent = true;
+        depot.run_for(5);
+        assert!(depot.ask(asked, Ask::Stop).is_err());
+        depot.ailments[A].runner_is_silent = false;
+        depot.ask(asked, Ask::Stop).unwrap();
+        assert_eq!(depot.sellers(), []);
+    }
+}
+
+#[test]
+fn a_stop_just_after_the_sellers_restart_waits_for_its_runner() {
+    for is_cut in [true, false] {
+        let mut depot = Depot::serving(1, Depot::usual_plan());
+        if is_cut {
+            depot.pair.cut_link();
+        }
+        depot.kill_daemon(A);
+        (depot.ailments[A].runner_is_silent, depot.ailments[A].runner_lags) = (true, true);
+        depot.start(A);
+        depot.run_until(Duration::from_millis(500), |_| false);
+        depot.begin_asking(A, Ask::Stop);
+        depot.run_for(1);
+        depot.ailments[A] = Default::default();
+        depot.run_for(10);
+        assert_eq!(depot.sellers(), [], "{is_cut}");
+    }
 }
