@@ -14,8 +14,12 @@ use twinvol_rig::{Node, PATIENCE, Process, Settings, Side, tied_command, wait_un
 use crate::support::*;
 
 fn dial_as_a_stranger(address: &str) -> TcpStream {
+    dial_from(77, address)
+}
+
+fn dial_from(host: u8, address: &str) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    socket.bind(&SocketAddr::from(([127, 0, 0, 77], 0)).into()).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
     socket.connect(&address.parse::<SocketAddr>().unwrap().into()).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.into()
@@ -29,6 +33,36 @@ fn silent_connections_do_not_shut_monitoring_out() {
         silent.extend((0..100).map(|_| dial_as_a_stranger(pair.a.settings.http.as_ref().unwrap())));
         assert_mentions(&http_get(&pair.a, "/metrics"), "twinvol_");
     }
+}
+
+/// Open: K54.
+#[test]
+#[should_panic = "the crowd has displaced it"]
+fn callers_from_many_addresses_do_not_displace_a_slow_one() {
+    let pair = depot().http().start();
+    let address = pair.a.settings.http.as_ref().unwrap();
+    let mut slow = dial_from(2, address);
+    let _crowd = Vec::from_iter((3..100).map(|host| dial_from(host, address)));
+    assert_mentions(&http_get(&pair.a, "/metrics"), "twinvol_");
+    let asked = slow.write_all(b"GET /metrics HTTP/1.0\r\n\r\n");
+    asked.and_then(|()| slow.read_exact(&mut [0])).expect("the crowd has displaced it");
+}
+
+/// Open: K55.
+#[test]
+#[should_panic = "another user has read the volume"]
+fn plain_nbd_on_loopback_is_closed_to_other_users() {
+    let pair = depot().nbd_over_tcp().start();
+    let mut read = pair.a.command("setpriv");
+    read.args([
+        "--reuid=65534",
+        "qemu-io",
+        "-r",
+        "-fraw",
+        "-cread 0 4k",
+        &pair.a.read_only_uri().to_string(),
+    ]);
+    assert_ne!(twinvol_rig::run(&mut read).code, Some(0), "another user has read the volume");
 }
 
 #[test]

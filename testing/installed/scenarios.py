@@ -214,6 +214,18 @@ def simple_crash_loop(depot, seller, standby):
 
 
 @scenario
+def hung_unit(depot, seller, _):
+    """Open: K39. This expects the bug, and fails once that is fixed."""
+    depot.till.close()
+    seller.run(f"systemctl kill -s STOP {DATABASE}")
+    time.sleep(35)
+    assert not any("NOT_SERVING" in it for it in depot.on_both(depot.alarms)), "K39 is fixed, so demand the alarm"
+    print("  as expected, nobody notices that nothing sells")
+    seller.run(f"systemctl kill -s CONT {DATABASE}")
+    reopen_till(depot)
+
+
+@scenario
 def halt_in_a_start(depot, seller, standby):
     """A move that hangs is critical. Neither a move back nor a stop waits for the unit."""
     standby.run(rf"""printf '[Service]\nType=oneshot\nExecStart=sleep 999\n' >/run/systemd/system/slow.service

@@ -295,7 +295,11 @@ impl Depot {
         }
         self.judge = judge;
 
-        let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
+        let probe = match self.scene().hears_address(side) {
+            _ if self.ailments[side].has_no_network => Probe::NoNetwork,
+            true => Probe::Answers,
+            false => Probe::Silent,
+        };
         self.hear_rival(side);
         let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
         let watches = brief.watches

@@ -17,6 +17,8 @@ pub struct Ailments {
     /// One unit sells, and another does not finish starting.
     pub start_hangs: bool,
     pub mount_is_busy: bool,
+    /// Its card on the tills' network has no link.
+    pub has_no_network: bool,
     pub fence_fails: bool,
     pub fence_is_slow: bool,
     /// It has yet to notice what becomes of its device.

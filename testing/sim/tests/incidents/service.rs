@@ -848,3 +848,14 @@ fn a_stop_just_after_the_sellers_restart_waits_for_its_runner() {
         assert_eq!(depot.sellers(), [], "{is_cut}");
     }
 }
+
+/// Open: K39.
+#[test]
+#[should_panic = "it stays out of the tills' reach"]
+fn the_service_leaves_a_seller_that_has_lost_the_tills_network() {
+    let mut depot = depot();
+    depot.ailments[A].has_no_network = true;
+    depot.until(|it| [A, B].iter().all(|&side| it.problems(side).contains(&Problem::Unreachable)));
+    depot.run_for(120);
+    assert_eq!(depot.sellers(), [B], "it stays out of the tills' reach");
+}
