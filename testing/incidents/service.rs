@@ -95,16 +95,31 @@ fn the_watchdog_starves_when_only_the_event_loop_is_stuck() {
     systemd.wait_for("WATCHDOG=1");
 }
 
-/// `log` is the daemon's standard error, and `reader` its other end.
-fn ride_out_a_stuck_log(mut reader: impl Read, log: OwnedFd) {
-    let pair = depot().init();
+fn serve_with_a_stuck_log(node: &twinvol_rig::Node, log: OwnedFd) -> Process {
     let mut log = File::from(log);
     ioctl_fionbio(&log, true).unwrap();
     while log.write(b"\n").is_ok() {}
     ioctl_fionbio(&log, false).unwrap();
-    let mut serve = pair.a.twinvol("serve");
+    let mut serve = node.twinvol("serve");
     serve.stderr(log);
-    let mut daemon = Process::spawn(serve);
+    Process::spawn(serve)
+}
+
+#[test]
+fn a_daemon_that_is_slow_to_end_does_not_make_its_sockets_again() {
+    let (pair, (_reader, log)) = (depot().init(), io::pipe().unwrap());
+    let mut daemon = serve_with_a_stuck_log(&pair.a, log.into());
+    pair.b.start();
+    pair.b.wait_for("connected");
+    daemon.terminate();
+    assert!(daemon.wait(PATIENCE).unwrap().success());
+    assert!(!pair.a.settings.dir.join("control").exists(), "it has made its socket again");
+}
+
+/// `log` is the daemon's standard error, and `reader` its other end.
+fn ride_out_a_stuck_log(mut reader: impl Read, log: OwnedFd) {
+    let pair = depot().init();
+    let mut daemon = serve_with_a_stuck_log(&pair.a, log);
 
     pair.b.start();
     pair.b.wait_for("connected");

@@ -191,7 +191,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.peer
     );
     let scrub = event_loop.run();
-    socket_files.0 = handle.ports.socket_files();
+    socket_files.0 = handle.ports.give_up_socket_files();
     note_stop(directory.clone(), scrub?, &handle.apart);
     Ok(())
 }

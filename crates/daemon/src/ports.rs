@@ -160,9 +160,12 @@ impl Ports {
         }
     }
 
-    pub(super) fn socket_files(&self) -> Vec<PathBuf> {
+    /// The files of the open Unix sockets. None is made again, since the next daemon may have its path by then.
+    pub(super) fn give_up_socket_files(&self) -> Vec<PathBuf> {
+        let ports = Vec::from_iter(lock(&self.0).extract_if(.., |it| it.file.is_some()));
+        ports.iter().for_each(|port| *lock(&port.state) = State::Closed);
         let is_open = |port: &&Arc<Port>| lock(&port.trouble).is_none();
-        lock(&self.0).iter().filter(is_open).filter_map(|it| it.file.clone()).collect()
+        ports.iter().filter(is_open).filter_map(|it| it.file.clone()).collect()
     }
 
     pub(super) fn findings(&self) -> impl Iterator<Item = Finding> {
