@@ -75,6 +75,12 @@ struct Knowledge {
     resumed_at: Duration,
     /// From an outage as long as the takeover.
     woke_at: Duration,
+    /// The earliest and the latest start from which its runs may count as one.
+    serves_since: [Duration; 2],
+    /// When this daemon last saw all of the service run here.
+    saw_it_run_at: Option<Duration>,
+    /// This daemon has heard the seller's own questions at the address.
+    has_heard_seller: bool,
     /// Its peer served when the two were last linked, or it has heard the address since.
     is_standby: bool,
     is_behind: bool,
@@ -93,6 +99,11 @@ impl Scene<'_> {
         self.plan.address.is_some() && !self.tills_are_cut && self.runners[side.peer()].has_address
     }
 
+    /// A shorter break in the service does not make a seller the later one.
+    fn longest_restart(&self) -> Duration {
+        self.plan.takeover().unwrap_or(Duration::from_secs(30))
+    }
+
     fn is_diverged(&self, side: Side) -> bool {
         self.world.node(side).is_some_and(|node| node.status().state == State::Diverged)
     }
@@ -102,11 +113,26 @@ impl Scene<'_> {
     }
 }
 
+impl Knowledge {
+    fn begin_run(&mut self, scene: &Scene) {
+        let (now, ended_at) = (scene.world.now(), self.saw_it_run_at);
+        if ended_at.is_none_or(|at| now > at + scene.longest_restart() + TURN) {
+            self.serves_since = [now; 2];
+        }
+        // It may have learned that its peer has served meanwhile, or not have been sure of its runner.
+        let doubted_at = self.address_heard_at.max(self.resumed_at);
+        if ended_at <= self.linked_at.max(self.started_at).map(|at| at.max(doubted_at) + NEWS) {
+            self.serves_since[1] = now;
+        }
+    }
+}
+
 impl Judge {
     pub(super) fn daemon_ended(&mut self, side: Side) {
         let known = &mut self.sides[side];
         (known.started_at, known.linked_at, known.ask) = (None, None, None);
-        known.starts_as_standby = false;
+        (known.starts_as_standby, known.has_heard_seller, known.saw_it_run_at) =
+            (false, false, None);
         known.sold_apart[0] = known.sold_apart[0].saturating_sub(NEWS);
     }
 
@@ -190,6 +216,7 @@ impl Judge {
         match task {
             Some(Task::Start) => {
                 self.check_start(scene, side, shown);
+                self.sides[side].begin_run(scene);
                 // It has served last from now on, even if its power fails before its next turn.
                 self.sides[side].starts_as_standby =
                     std::mem::take(&mut self.sides[side].is_standby);
@@ -259,6 +286,15 @@ impl Judge {
         {
             known.unrivalled_at = now;
         }
+        known.has_heard_seller |= report.rivals_seniority.is_some();
+        let started_at = scene.runners[side].started_at;
+        let is_long = |at| at <= started_at && now + TURN > at + scene.longest_restart();
+        if known.saw_it_run_at.is_none_or(is_long) {
+            known.serves_since[1] = started_at;
+        }
+        if report.stage == Stage::Running && report.lapse.is_none() {
+            known.saw_it_run_at = Some(now);
+        }
         if report.stage == Stage::Idle {
             known.is_standby |=
                 std::mem::take(&mut known.starts_as_standby) && report.never_mounted;
@@ -308,7 +344,8 @@ impl Judge {
     fn check_halt(&self, scene: &Scene, side: Side) {
         let (now, known, peers) = (scene.world.now(), &self.sides[side], &self.sides[side.peer()]);
         let runner = &scene.runners[side];
-        let [ours, theirs] = self.serving_since(scene, side);
+        let ours = known.serves_since[1].max(known.woke_at);
+        let theirs = peers.serves_since[0].max(peers.woke_at);
         let has_woken = known.woke_at > runner.started_at && runner.report.probe == Probe::Answers;
         let is_unknown = runner.report.rivals_seniority.is_none() && now < ours + FIRST_PROBE;
         match runner.report.stage {
@@ -367,6 +404,7 @@ impl Judge {
             _ if !known.is_standby => Some(Duration::ZERO),
             Some(_) => plan.takeover(),
             None if Some(known.mounted_at) >= known.started_at => plan.takeover(),
+            None if known.has_heard_seller => plan.takeover(),
             None => plan.takeover().and(plan.alone_after()).map(|it| it * 10),
         };
         let since = known.linked_at.or(known.started_at).unwrap_or_default();
