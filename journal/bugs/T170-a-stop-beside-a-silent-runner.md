@@ -1,11 +1,11 @@
 # T170: A stop is confirmed while the seller's runner is not heard
 
 Status: fixed
-Found by: reading for other ways to [T79](T79-a-stop-beside-a-kept-device.md).
+Found by: reading for other ways to [T79](T79-a-stop-beside-a-kept-device.md), and an independent test on two guests.
 
 ## How it showed
 
-In the simulator, `service stop` succeeded and the service sold on. The seller's daemon had just started, or its runner stood still.
+`service stop` succeeded and the service sold on. The seller's daemon had just started, or its runner stood still.
 
 ## Cause
 

@@ -3,6 +3,7 @@ of its own."""
 
 import os
 import shutil
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -64,6 +65,7 @@ class Guest:
         command += ["-initrd", self.image / "initrd", "-append"]
         command += [f"root=/dev/vda rw console=ttyS0 quiet net.ifnames=0 systemd.hostname={self.name} {CLOCK} {MITIGATIONS}"]
         command += f"""-cpu max,la57=off -smp 2 -m 1536 -nodefaults -display none -no-reboot
+            -monitor unix:{self.name}.monitor,server,nowait
             -serial file:{self.name}.console -drive file={self.name}.root,format=qcow2,if=virtio
             -drive file={self.name}.data,format=raw,if=virtio,discard=unmap""".split()
         for card, bridge in enumerate(NETWORKS):
@@ -71,6 +73,13 @@ class Guest:
             command += ["-netdev", f"tap,id={bridge},ifname={bridge}-{self.name},script=no,downscript=no"]
             command += ["-device", f"virtio-net-pci,netdev={bridge},romfile=,mac={mac}"]
         self.process = subprocess.Popen(command, cwd=self.work, stdin=subprocess.DEVNULL)
+
+    def tell_hypervisor(self, command):
+        with socket.socket(socket.AF_UNIX) as monitor:
+            monitor.settimeout(60)
+            monitor.connect(str(self.work / f"{self.name}.monitor"))
+            monitor.sendall(f"{command}\ninfo status\n".encode())
+            next(line for line in monitor.makefile("rb") if b"VM status" in line)
 
     def await_boot(self):
         until(f"{self.name} has booted", lambda: self.attempt("true").returncode == 0, 300)

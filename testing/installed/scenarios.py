@@ -475,12 +475,22 @@ def frozen_seller(depot, seller, standby):
 @scenario
 def frozen_in_a_cut(depot, seller, standby):
     """It wakes after the takeover, and hears only the address."""
+    freeze_in_a_cut(depot, seller, standby, seller.process.send_signal, SIGSTOP, SIGCONT)
+
+
+@scenario
+def suspended_in_a_cut(depot, seller, standby):
+    """The same, but its clock stands still too."""
+    freeze_in_a_cut(depot, seller, standby, seller.tell_hypervisor, "stop", "cont")
+
+
+def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
     stops = len(depot.audited(seller, "stop"))
-    seller.process.send_signal(SIGSTOP)
+    send(stop)
     cut("fibre")
     depot.await_sales()
     depot.till.close()
-    seller.process.send_signal(SIGCONT)
+    send(go_on)
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
     assert "has taken the address" in stop[0]["reason"], stop
     reunite(depot, standby)

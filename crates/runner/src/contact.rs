@@ -21,6 +21,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A halt waits this long for a daemon that may only be restarting, to write out what is cached.
 const HALT_PATIENCE: Duration = Duration::from_secs(10);
+/// Of the hardware clock.
+const TICK: Duration = Duration::from_secs(1);
 
 struct Contact {
     worker: Worker,
@@ -31,6 +33,8 @@ struct Contact {
     /// While another machine answers at the address.
     rival: Option<Rival>,
     heard_at: Instant,
+    /// The [`hardware_time`] of the report that was heard then.
+    reported_at: Option<Duration>,
     /// What the device has been given, since it was last attached.
     size_bytes: u64,
 }
@@ -54,13 +58,14 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
             go_on(contact.reload());
         }
         contact.mind_device();
-        let report = contact.report();
+        let made_at = hardware_time();
+        let report = contact.report(made_at);
         let brief = exchange(&report);
         if let (true, Err(error)) = (std::mem::replace(&mut was_heard, brief.is_ok()), &brief) {
             eprintln!("waiting for the daemon: {error:#}");
         }
         if was_heard {
-            contact.heard_at = Instant::now();
+            (contact.heard_at, contact.reported_at) = (Instant::now(), made_at);
         }
         let brief = brief.unwrap_or_default();
         if let Some((began, departure)) = &mut departure
@@ -99,11 +104,14 @@ impl Contact {
             probed: None,
             rival: None,
             heard_at: Instant::now(),
+            reported_at: None,
             size_bytes: 0,
         }
     }
 
-    fn report(&self) -> Report {
+    fn report(&self, made_at: Option<Duration>) -> Report {
+        let passed =
+            made_at.zip(self.reported_at).map(|(now, then)| now.saturating_sub(then + TICK));
         let board = self.worker.board();
         let running = board.running.as_deref().filter(|_| board.kept.is_none());
         let rival = self.rival.as_ref().and_then(Rival::standing);
@@ -115,7 +123,7 @@ impl Contact {
             }),
             is_leaving: board.is_leaving,
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
-            unheard: self.heard_at.elapsed(),
+            unheard: self.heard_at.elapsed().max(passed.unwrap_or_default()),
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
             rivals_seniority: rival.map(|it| it.seniority),
             is_rival_starting: rival.is_some_and(|it| it.is_starting),
@@ -146,6 +154,7 @@ impl Contact {
         let stage = self.worker.board().stage;
         let is_starting = stage == Stage::Starting && address.is_some_and(|it| it.is_ours());
         let sells = stage == Stage::Running || is_starting;
+        let is_starting = is_starting || brief.has_lapse;
         let standing = brief.seniority.map(|seniority| Standing { seniority, is_starting });
         let interval = if sells { SELLERS_PROBE_INTERVAL } else { PROBE_INTERVAL };
         match address.filter(|_| brief.watches || sells) {
@@ -204,6 +213,12 @@ impl Contact {
             running.attachment.detach();
         }
     }
+}
+
+/// A hypervisor that pauses a guest stops all of its clocks but this one.
+fn hardware_time() -> Option<Duration> {
+    let seconds = std::fs::read_to_string("/sys/class/rtc/rtc0/since_epoch").ok()?;
+    seconds.trim().parse().ok().map(Duration::from_secs)
 }
 
 fn find_hazard(settings: &Settings) -> Option<String> {

@@ -29,6 +29,9 @@ pub struct Record {
     /// may have taken over.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_before_outage: Duration,
+    /// The seniority that its present run has taken over from the last.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub(crate) served_earlier: Duration,
     /// How long it has sold without its peer, since the two last agreed on who sells.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_apart: Duration,

@@ -53,7 +53,7 @@ pub struct Report {
     pub is_leaving: bool,
     /// Since the service was started here.
     pub served: Duration,
-    /// Since the daemon last answered a report.
+    /// Since the daemon last answered a report, with any time in which the machine's clock stood still.
     pub unheard: Duration,
     pub probe: Probe,
     /// 0.2.0's does not.
@@ -84,6 +84,8 @@ pub struct Brief {
     pub watches: bool,
     /// How long this node has sold without an outage. Its probes tell that to another seller.
     pub seniority: Option<Duration>,
+    /// Some of its units may sell, but it does not count as serving.
+    pub has_lapse: bool,
     /// A runner that leaves should stay a moment, and keep its daemon up, until the peer has started.
     pub is_handing_over: bool,
     /// That peer has yet to get the last sales.

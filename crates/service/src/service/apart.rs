@@ -5,7 +5,7 @@
 //! | Served last, and has only just stopped or lost its peer | Nothing |
 //! | Served last, some time ago or before a boot | `--alone-after` |
 //! | Is the standby, and saw its peer go | `--takeover`, or longer for a daemon that restarts |
-//! | Was the standby before a boot | Ten times `--alone-after` |
+//! | Was the standby before a boot, and has heard no seller since | Ten times `--alone-after` |
 
 use std::time::Duration;
 
@@ -99,6 +99,9 @@ impl Service {
         {
             absence.peer_served_at = Some(now);
         }
+        absence.has_heard_seller |= probe == Probe::Answers
+            && (self.record.has_old_peer
+                || self.runner.as_ref().is_some_and(|it| it.rivals_seniority.is_some()));
         absence.has_address_answered |= probe == Probe::Answers;
         // A fence that was followed by a sign of life has not held.
         absence.is_peer_fenced &=
@@ -136,7 +139,7 @@ impl Service {
             Duration::ZERO
         } else if self.record.served_last() {
             plan.alone_after()?
-        } else if !absence.is_witnessed {
+        } else if !absence.is_witnessed && !absence.has_heard_seller {
             plan.standby_alone_after()?
         } else if absence.was_handing_over {
             // If the consent was lost, the peer counts as a standby too, and goes first.

@@ -114,7 +114,7 @@ impl Service {
         [(self.name.as_str(), &self.ours)].into_iter().chain(theirs)
     }
 
-    fn is_detached(&self) -> bool {
+    pub(super) fn is_detached(&self) -> bool {
         self.runner.as_ref().is_some_and(|it| it.is_detached)
     }
 

@@ -160,7 +160,9 @@ impl Service {
         let is_attached = !report.is_detached && !is_fenced;
         // It sells nothing meanwhile.
         let may_reattach = self.now < self.sole_at.max(self.linked_at) + REATTACHING;
-        if report.is_detached && may_reattach && self.ours.bid.is_none() {
+        // Only the runner can tell of a pause in which the machine's clock stood still.
+        let is_old = self.reported_at[0] < self.linked_at;
+        if (is_old || (report.is_detached && may_reattach)) && self.ours.bid.is_none() {
             return;
         }
         let bid = Bid { is_attached, served: self.seniority() };

@@ -9,6 +9,7 @@ mod apart;
 mod describe;
 mod linked;
 mod requests;
+mod seniority;
 mod state;
 mod turn;
 

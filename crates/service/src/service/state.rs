@@ -29,11 +29,14 @@ pub struct Service {
     pub(super) runner: Option<Report>,
     /// After a start, a pause or the end of its connection, a fresh report is awaited until then.
     pub(super) runner_is_due: Duration,
-    pub(super) reported_at: Duration,
+    /// When the last two reports came. The second was made between them.
+    pub(super) reported_at: [Duration; 2],
     /// When its last connection ended.
     pub(super) last_stage: Stage,
     /// When this node was last back from so long an outage that the standby may have taken over.
     pub(super) woke_at: Option<Duration>,
+    /// When the service last ran well here, and its seniority then.
+    pub(super) last_run: Option<(Duration, Duration)>,
     /// Until it has been carried out.
     pub(super) order: Option<Order>,
     /// The record from before the last start, in case that comes to nothing.
@@ -81,6 +84,8 @@ pub(super) struct Absence {
     /// Or when this node last could not have heard it.
     pub(super) address_heard_at: Duration,
     pub(super) has_address_answered: bool,
+    /// That was the peer's runner, as far as one can tell.
+    pub(super) has_heard_seller: bool,
     /// When the peer was last known to serve.
     pub(super) peer_served_at: Option<Duration>,
     pub(super) is_peer_restarting: bool,
@@ -191,13 +196,6 @@ impl Service {
         self.well_at.is_none_or(|at| self.now >= at + REQUEST_GRACE)
     }
 
-    /// How long it has served since its start, or since its last outage.
-    pub(super) fn seniority(&self) -> Duration {
-        let served = self.runner.as_ref().map_or(Duration::ZERO, |it| it.served);
-        let awake = self.woke_at.map_or(Duration::MAX, |at| self.now.saturating_sub(at));
-        served.saturating_sub(self.record.served_before_outage).min(awake)
-    }
-
     /// What keeps the device of a service that has stopped here.
     pub(super) fn kept(&self) -> Option<&str> {
         self.runner.as_ref()?.kept.as_deref()
@@ -228,6 +226,8 @@ impl Service {
     pub(super) fn start(&mut self, reason: &str) {
         assert!(self.stage() == Stage::Idle, "the service starts only where it does not run");
         self.before_start = self.record.clone();
+        self.record.served_earlier =
+            self.inheritance().filter(|_| self.record.served_last()).unwrap_or_default();
         self.record.note_own_tenure();
         self.absence.peer_served_at = None;
         self.audit(ServiceStep::Start, self.request().map(|it| it.asker.clone()), reason);

@@ -50,9 +50,10 @@ impl Service {
             acts: Vec::new(),
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
-            reported_at: now,
+            reported_at: [now; 2],
             last_stage: Stage::Idle,
             woke_at: None,
+            last_run: None,
             order: None,
             stop: None,
             failures: Failures::default(),
@@ -79,8 +80,8 @@ impl Service {
         self.record.plan = Some(report.plan.clone());
         self.note_outage(now, report.unheard);
         // The first report after a pause may have been made long before its end.
-        let gap = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
-        if gap.max(report.unheard) <= LONGEST_GAP {
+        self.reported_at = [self.reported_at[1], now];
+        if now.saturating_sub(self.reported_at[0]).max(report.unheard) <= LONGEST_GAP {
             self.runner_is_due = Duration::ZERO;
         }
         let before_outage = self
@@ -144,6 +145,7 @@ impl Service {
             (self.absence.address_heard_at, self.runner_is_due) = (now, now + RUNNER_GRACE);
         }
         self.look(node);
+        self.follow_run();
         self.count_time_apart(gap.min(LONGEST_GAP));
         self.update_note();
         match self.theirs.clone() {
@@ -175,12 +177,14 @@ impl Service {
                 has_the_sales && self.now < heard_at + RELINKING
             }
         };
+        let has_lapse = self.own_lapse().is_some() && !self.is_detached();
         Brief {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
-            seniority: matches!(self.state(), State::Starting | State::Serving)
+            seniority: (has_lapse || matches!(self.state(), State::Starting | State::Serving))
                 .then(|| self.seniority()),
+            has_lapse,
             is_handing_over: self.is_wanted() && can_follow,
             is_peer_catching_up: has_the_sales && !self.outlook.is_level,
         }
@@ -192,15 +196,6 @@ impl Service {
             self.saved = self.record.clone();
             self.record.clone()
         })
-    }
-
-    fn note_outage(&mut self, now: Duration, length: Duration) -> bool {
-        let takeover = self.record.plan.as_ref().and_then(|it| it.takeover());
-        let is_long = takeover.is_some_and(|it| length >= it);
-        if is_long {
-            self.woke_at = Some(now);
-        }
-        is_long
     }
 
     fn count_time_apart(&mut self, time: Duration) {

@@ -252,7 +252,8 @@ impl Depot {
         let tells = !rival.is_paused && !self.ailments[side.peer()].hides_seniority;
         let told =
             rival.brief.seniority.filter(|_| tells && self.scene().hears_peers_address(side));
-        let is_starting = self.runners[side.peer()].report.stage != Stage::Running;
+        let is_starting =
+            self.runners[side.peer()].report.stage != Stage::Running || rival.brief.has_lapse;
         let runner = &mut self.runners[side];
         if runner.report.probe != Probe::Answers {
             (runner.report.rivals_seniority, runner.listened_at) = (None, now);

@@ -859,3 +859,51 @@ fn the_service_leaves_a_seller_that_has_lost_the_tills_network() {
     depot.run_for(120);
     assert_eq!(depot.sellers(), [B], "it stays out of the tills' reach");
 }
+
+#[test]
+fn a_short_restart_of_the_service_does_not_make_a_seller_the_later_one() {
+    for (down_seconds, winner) in [(1, A), (40, B)] {
+        let mut depot = depot();
+        depot.pair.cut_link();
+        depot.tills_are_cut = true;
+        depot.until(|it| it.sellers() == [A, B]);
+        depot.ailments[A].unit_fails = true;
+        depot.run_for(down_seconds);
+        depot.ailments[A].unit_fails = false;
+        depot.until(|it| it.sellers() == [A, B]);
+        depot.run_for(1);
+        depot.kill_daemon(A);
+        depot.start(A);
+        depot.run_for(10);
+        depot.pair.heal_link();
+        depot.run_for(10);
+        assert_eq!(depot.sellers(), [winner]);
+    }
+}
+
+#[test]
+fn a_woken_seller_makes_way_for_one_whose_second_unit_has_crashed() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    depot.tills_are_cut = true;
+    depot.pause_daemon(A, true);
+    depot.until(|it| it.sellers().contains(&B));
+    depot.run_for(5);
+    depot.pause_daemon(A, false);
+    depot.ailments[B].unit_crashes = true;
+    depot.run_for(10);
+    depot.tills_are_cut = false;
+    depot.run_for(10);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
+fn a_standby_that_has_heard_the_seller_since_its_restart_takes_over_in_time() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    depot.kill_daemon(B);
+    depot.start(B);
+    depot.run_for(15);
+    depot.lose_power(A);
+    assert_starts(&mut depot, B, 29..32);
+}
