@@ -13,8 +13,9 @@ From reading the operator's tools:
 - `import` takes a short device with no known layout, and `--size` skips the check of the length.
 - A snapshot named like a node may mean one thing to `mount`, and another to `release`.
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
-- An import in a cut that changes nothing counts as no write, so the peer's writes then replace it unasked.
-- An MBR with sectors of 4 KiB is read as one of 512 bytes.
+- The fleet says `separated`, and not `diverging`, if the only writer in a cut is on an accepted old disk. That repeats, and fits the manual's table.
+- A stopped standby whose whole machine has gone back exports old data, if its peer has no lone writes.
+- `empty` does not have the peer read its snapshots.
 - An import reads the volume's size once, before its prompt.
 
 From reading the core:
@@ -37,6 +38,5 @@ From reading the core:
 - `nbdfuse` once ended on its own assertion, `in_flight >= 1`, which could fail a test.
 - After promotions, the two nodes' counts in `diff` can disagree.
 - `empty` sometimes says that the volume would not fit, 15 s after the peer has freed enough.
-- A backup that reconnects to the other node is probably torn.
 - Without birth times, a `chown` and then a return to 0.2.0 give a false `WRITES_MAY_BE_LOST`.
 - An unreadable end of the log still stops a start 3 s after a late memo has recovered.

@@ -36,3 +36,16 @@ After a burst the log can be twice as long, still within a fifth of the free spa
 | p99, diverged | 28.4 | 12.5 (14.4) |
 | Longest wait at a cut | 40 | 735 (735) |
 | Longest wait at `resolve` | 14 | 20 (23) |
+
+The same was run with 7914f4f7, alternately with 0.1.0. Both finished all three runs with every write checked, and with no false split.
+
+| ms, median (worst) | 0.1.0 | 7914f4f7 |
+|---|---|---|
+| p99, connected | 5.3 (6.0) | 5.7 (6.0) |
+| p99, resync | 10.6 (12.1) | 16.9 (17.3) |
+| p99, fetching the replicas | 16.2 (21.5) | 16.4 (24.8) |
+| p99, diverged | 7.9 (10.2) | 9.5 (9.6) |
+| Longest wait at a cut | 750 (760) | 740 (742) |
+| when the peer is killed | 580 (717) | 642 (708) |
+| at `resolve` | 9 (10) | 17 (20) |
+| at any other time | 25 (35) | 24 (34) |

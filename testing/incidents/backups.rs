@@ -407,6 +407,25 @@ fn a_stream_has_zeros_in_the_place_of_an_unreadable_block_only_if_asked() {
     record.without(&[700]).assert_in_image(&pair.scratch().join("out"));
 }
 
+/// T203.
+#[test]
+fn no_chain_goes_on_over_changes_with_zeros_for_an_unreadable_block() {
+    let pair = small().start();
+    pair.a.run("snapshot", &["mon"]).ok();
+    let record = Record::written(&pair.a, 0..2000);
+    pair.a.run("snapshot", &["tue"]).ok();
+    pair.a.run("snapshot", &["wed"]).ok();
+    pair.nodes().iter().for_each(|node| rot(node, &record, 700));
+    let run = |script: &str| shell(&pair, &pair.a, script);
+    run("tv_export --snapshot mon mon.img").ok();
+    for way in ["tue.qcow2", "- | cat >tue.qcow2"] {
+        run(&format!("tv_export --snapshot tue --since mon --zero-unreadable {way}")).ok();
+        run("qemu-img check tue.qcow2; qemu-img rebase -u -b mon.img -F raw tue.qcow2").ok();
+        let refusal = run("tv_export --snapshot wed --since tue wed.qcow2").refused();
+        assert_mentions(&refusal, "in the place of unreadable blocks");
+    }
+}
+
 #[test]
 fn no_image_goes_to_a_terminal_or_where_messages_would_spoil_it_or_into_a_nodes_file() {
     let pair = small().start();

@@ -107,6 +107,14 @@ fn an_image_that_is_too_large_cut_short_or_not_raw_is_refused_and_changes_nothin
         ("head -c 16M new | import - --size 20MiB", "cut short"),
         ("head -c 15M ext4 | import -", "its ext4 file system takes"),
         ("head -c 15M table >x; import x", "its partition table takes"),
+        (
+            "cp ext4 x; truncate -s 32M x; echo , | sfdisk -qw never x 2>&-; head -c 20M x | import -",
+            "table takes",
+        ),
+        (
+            "rm x; truncate -s 32M x; echo 256,7936 | sfdisk -q x; head -c 20M x | import -",
+            "table takes",
+        ),
         ("true | import -", "is empty"),
         ("qemu-img convert -O qcow2 new x; import x", "qcow2"),
         ("gzip <new >x; import x", "gzip"),
@@ -278,6 +286,22 @@ fn an_import_is_never_merged() {
         assert_mentions(&resolve(node, "a", &["--merge"]).refused(), "an image was imported");
     }
     sale.assert_on(&pair.b);
+}
+
+/// T200.
+#[test]
+fn an_import_in_a_cut_is_not_undone_although_it_changes_no_block() {
+    let pair = depot().cuttable().size_bytes(SMALL).config("auto_merge = true").start();
+    let backup = image(&pair, "backup", MIB);
+    import(&pair.a, &backup).ok();
+    pair.separate();
+    let ruin = Record::written(&pair.b, 0..1);
+    import(&pair.a, &backup).ok();
+    pair.rejoin("diverged");
+    ruin.assert_on(&pair.b);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    assert!(pair.b.client().read(0, 4096).unwrap()[..] == std::fs::read(&backup).unwrap()[..4096]);
 }
 
 #[test]

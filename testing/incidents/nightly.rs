@@ -446,6 +446,52 @@ fn a_restart_fails_each_retry_of_a_programs_backup_and_none_of_the_same_snapshot
     (0..3).for_each(|_| assert!(open_now(&pair.a).unwrap().read(0, 512).is_err()));
 }
 
+/// T201.
+#[test]
+fn a_tool_that_disconnects_after_an_error_gets_no_later_moment() {
+    let pair = depot().start();
+    let run = |script: &str| on(&pair, &pair.a, script).ok();
+    let open = || pair.a.connect(&pair.a.uri().address.export("depot@s"), PATIENCE).unwrap();
+    run("a snapshot s");
+    let mut tool = open();
+    tool.read(0, 512).unwrap();
+    run("a release s --yes; a snapshot s");
+    assert!(tool.read(512, 512).is_err());
+    tool.disconnect().unwrap();
+    assert!(open().read(512, 512).is_err(), "it has read a later moment");
+}
+
+/// T202.
+#[test]
+fn a_relay_that_hangs_up_in_a_backup_gets_no_later_moment() {
+    let pair = depot().start();
+    let mut relay = open_now(&pair.a).unwrap();
+    relay.read(0, 512).unwrap();
+    relay.hang_up();
+    assert!(open_now(&pair.a).unwrap().read(512, 512).is_err(), "it has read a later moment");
+}
+
+/// Open bug K35.
+#[test]
+#[should_panic = "it has read a later moment"]
+fn a_backup_that_reconnects_to_the_other_node_gets_no_later_moment() {
+    let pair = depot().start();
+    open_now(&pair.a).unwrap().read(0, 512).unwrap();
+    assert!(open_now(&pair.b).unwrap().read(512, 512).is_err(), "it has read a later moment");
+}
+
+/// T206.
+#[test]
+fn no_export_replaces_a_memo_that_has_been_moved() {
+    let pair = depot().start();
+    pair.a.stop();
+    on(&pair, &pair.a, "mv a/memo fast; ln -s ../fast a/memo").ok();
+    pair.a.start();
+    pair.wait_for("connected");
+    let refusal = on(&pair, &pair.a, "a export fast --overwrite --salvage").refused();
+    assert_mentions(&refusal, "own files");
+}
+
 fn wait_until_noted(node: &Node, export: &str) {
     let noted = || fs::read_to_string(node.settings.dir.join("open-backups")).unwrap_or_default();
     twinvol_rig::wait_until("the backup is noted", || noted().contains(export));

@@ -158,6 +158,22 @@ fn a_change_while_the_daemon_is_stopped_is_audited_once_at_its_next_start() {
     }
 }
 
+/// T205.
+#[test]
+fn a_start_audits_the_undoing_of_a_change_that_an_earlier_release_has_logged() {
+    let pair = depot().start();
+    let (a, audited) = (&pair.a, pair.a.settings.dir.join("audited"));
+    fs::hard_link(&audited, audited.with_extension("old")).unwrap();
+    a.run("set", &["reserve=5%"]).ok();
+    a.stop();
+    // As 0.2.0 leaves it.
+    fs::rename(audited.with_extension("old"), &audited).unwrap();
+    a.run("set", &["reserve="]).ok();
+    a.start();
+    a.run("set", &["hold_grace=20s"]).ok();
+    assert_one(&settled(a), "setting", json!({"key": "reserve", "old": "5%", "new": null}));
+}
+
 #[test]
 fn fleet_set_reaches_both_nodes_by_an_inventory_from_before_two_rotations() {
     let fleet = Fleet::new();

@@ -19,6 +19,18 @@ const ADDRESS_SECONDS: u64 = 3600;
 /// From its first error. nbdkit's retries take half of this.
 const RETRY_SECONDS: u64 = 120;
 
+/// How a backup's connection has ended.
+pub(super) enum End {
+    /// By the client's own word, with no error before that. Or it has had no answer to keep.
+    Finished,
+    /// After an error. A tool that tries again disconnects politely first.
+    Failed,
+    /// By a local program, without a word. It may have finished, and will then begin its next backup
+    /// where it began this one. Or it is a relay, whose far side will go on from where it was.
+    HungUp,
+    Broken,
+}
+
 pub(crate) struct Backups {
     open: BTreeMap<ClientId, OpenBackup>,
     /// Oldest first.
@@ -57,10 +69,28 @@ impl Backups {
             export: name.into(),
             snapshot,
             until_unix_seconds: None,
+            first_offset: None,
         };
         self.open.insert(id, backup);
         self.save();
         true
+    }
+
+    /// Before a connection's first request. Returns what [`Self::begin`] would now.
+    pub(super) fn begin_at(
+        &mut self,
+        id: ClientId,
+        who: &Client,
+        name: &str,
+        export: Export,
+        offset: u64,
+    ) -> bool {
+        self.broken.retain(|it| {
+            !(it.client == who.key && it.export == name && it.first_offset == Some(offset))
+        });
+        let is_whole = self.open.contains_key(&id) || self.begin(id, who, name, export);
+        self.open.entry(id).and_modify(|it| _ = it.first_offset.get_or_insert(offset));
+        is_whole
     }
 
     /// Such a backup has been given an error.
@@ -75,11 +105,16 @@ impl Backups {
         }
     }
 
-    pub(super) fn end(&mut self, id: ClientId, is_finished: bool) {
+    pub(super) fn end(&mut self, id: ClientId, end: End) {
         let Some(backup) = self.open.remove(&id) else { return };
-        if !is_finished {
-            self.note_broken(backup);
-        }
+        let after = |seconds| Some(unix_time().as_secs() + seconds);
+        let (until_unix_seconds, first_offset) = match end {
+            End::Finished => return self.save(),
+            End::Failed => (after(RETRY_SECONDS), None),
+            End::HungUp => (after(ADDRESS_SECONDS), backup.first_offset),
+            End::Broken => (None, None),
+        };
+        self.note_broken(OpenBackup { until_unix_seconds, first_offset, ..backup });
         self.save();
     }
 
@@ -92,6 +127,8 @@ impl Backups {
     }
 
     fn save(&self) {
-        self.saves.send(self.broken.iter().chain(self.open.values()).cloned().collect());
+        // A restart breaks those that are open.
+        let open = self.open.values().map(|it| OpenBackup { first_offset: None, ..it.clone() });
+        self.saves.send(self.broken.iter().cloned().chain(open).collect());
     }
 }

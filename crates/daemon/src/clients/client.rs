@@ -20,6 +20,7 @@ use twinvol_mirror::{ClientId, Export, Node, SnapshotInfo};
 use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
+use super::backups::End;
 use super::exports::{self, Contexts, Exports};
 use super::presence::{Input, Presence};
 use super::quota::{Load, MODEST, Quota};
@@ -80,6 +81,9 @@ pub(super) struct Client {
     pub(super) backup: Option<String>,
     /// See [`backups`](super::backups).
     pub(super) may_be_torn: bool,
+    pub(super) has_read: bool,
+    /// `None` before its first answer.
+    pub(super) has_had_error: Option<bool>,
     pub(super) contexts: Contexts,
     /// The node's, from when it asked for the export until that is open.
     snapshots: Vec<SnapshotInfo>,
@@ -155,6 +159,8 @@ impl Client {
             edition: 0,
             backup: None,
             may_be_torn: false,
+            has_read: false,
+            has_had_error: None,
             contexts: Contexts::default(),
             snapshots: Vec::new(),
             is_writable: false,
@@ -589,10 +595,17 @@ impl Client {
         self.stream.assume_readable();
     }
 
-    /// It has ended the connection itself. Over a network, only its own word shows that.
-    pub(super) fn has_left(&self) -> bool {
+    pub(super) fn end_of_backup(&self) -> End {
         let is_local = self.who.as_ref().is_some_and(|it| it.is_local);
-        self.asked_to_disconnect || (is_local && (self.input_ended || self.stream.input_ends()))
+        match self.has_had_error {
+            Some(true) => End::Failed,
+            Some(false) if self.asked_to_disconnect => End::Finished,
+            Some(false) if is_local && (self.input_ended || self.stream.input_ends()) => {
+                End::HungUp
+            }
+            Some(false) => End::Broken,
+            None => End::Finished,
+        }
     }
 
     pub(super) fn has_finished_cleanly(&self) -> bool {

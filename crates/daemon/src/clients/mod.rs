@@ -31,7 +31,7 @@ use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
 use twinvol_mirror::{
     ClientId, Denial, Event, Export, Manner, Node, Reply, RequestError, RequestId,
 };
-use twinvol_nbd::{ReplyTo, Request};
+use twinvol_nbd::{Command, ReplyTo, Request};
 
 pub(crate) use self::backups::Backups;
 use self::client::{Client, Parsed};
@@ -341,14 +341,22 @@ impl Clients {
         let serial = client.serial;
         let submitted =
             |reply_to, operation| Submitted { key, serial, reply_to, load, operation, since: now };
-        if let (true, Some(who), Some(name)) = (client.may_be_torn, &client.who, &client.backup) {
-            self.backups.fail(who, name);
+        if let (Some(who), Some(name)) = (&client.who, &client.backup) {
+            if let Command::Read { offset, .. } | Command::BlockStatus { offset, .. } = command
+                && !std::mem::replace(&mut client.has_read, true)
+            {
+                client.may_be_torn = !self.backups.begin_at(serial, who, name, export, offset);
+            }
+            if client.may_be_torn {
+                self.backups.fail(who, name);
+            }
         }
         if client.may_be_torn
             || client.edition != exports::edition(node, export)
             || !client.contexts.can_answer(&command)
         {
             exports::reply(&mut client.nbd, reply_to, Err(RequestError::Replaced));
+            client.has_had_error = Some(true);
             client.submitted -= load;
             self.quota.exchange(load, Load::NONE);
         } else if let Some(request) = exports::request(export, &client.contexts, command) {
@@ -390,6 +398,7 @@ impl Clients {
         let client = &mut self.clients[key];
         client.submitted -= load;
         client.unanswered_writes -= u32::from(operation.is_change());
+        client.has_had_error = client.has_had_error.max(Some(result.is_err()));
         match result {
             Err(error @ (RequestError::Held | RequestError::Fenced)) => {
                 let explanation = self.refusals.explain(now, node, error).to_owned();
@@ -539,7 +548,7 @@ impl Clients {
             }
             _ => Event::ClientGone(client.serial),
         }));
-        self.backups.end(client.serial, client.has_left());
+        self.backups.end(client.serial, client.end_of_backup());
         client.close(&mut self.quota);
         if let Some(error) = failure
             && self.complaints.allows(now)

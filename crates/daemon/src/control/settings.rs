@@ -5,12 +5,14 @@ use std::sync::{PoisonError, mpsc};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use twinvol_admin::audit::Audit;
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::settings::Settings;
+use twinvol_host::units::moment;
 use twinvol_mirror::{Act, Asker};
 
 use crate::handle::{Call, Handle};
@@ -63,21 +65,33 @@ fn audit_changes(handle: &Handle, old: &Values, new: Values, asker: Option<&Aske
 pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
     let in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner).clone();
     let new = in_effect.0.values_with(in_effect.1)?;
-    match handle.directory.audited_values() {
-        // A full disk must not stop the start.
-        None => drop(handle.directory.set_audited_values(&new)),
-        Some(old) if old != new => {
-            let (handle, (locked, is_locked)) = (handle.clone(), mpsc::channel());
-            std::thread::Builder::new().name("settings".into()).spawn(move || {
-                let _first = handle.in_effect.lock();
-                locked.send(())?;
-                audit_changes(&handle, &old, new, None)
-            })?;
-            is_locked.recv()?;
+    let Some(mut old) = handle.directory.audited_values() else {
+        let _a_full_disk_must_not_stop_the_start = handle.directory.set_audited_values(&new);
+        return Ok(());
+    };
+    let (handle, (locked, is_locked)) = (handle.clone(), mpsc::channel());
+    std::thread::Builder::new().name("settings".into()).spawn(move || {
+        let _first = handle.in_effect.lock();
+        locked.send(())?;
+        let directory = handle.directory.clone();
+        let later = handle.apart.spawn("keys", move || acts_since_noting(&directory)).wait()?;
+        for act in later {
+            match act {
+                Act::Setting { key, new: Some(value), .. } => drop(old.insert(key, value)),
+                Act::Setting { key, new: None, .. } => drop(old.remove(&key)),
+                _ => {}
+            }
         }
-        Some(_) => {}
-    }
-    Ok(())
+        audit_changes(&handle, &old, new, None)
+    })?;
+    Ok(is_locked.recv()?)
+}
+
+/// Release 0.2.0 logs changes without noting the values, and a node may have gone back to it meanwhile.
+fn acts_since_noting(directory: &Directory) -> Vec<Act> {
+    let Some(noted) = directory.audited_unix_millis().map(moment) else { return Vec::new() };
+    let entries = Audit::of(&directory.audit_log(), None, None).unwrap_or_default().entries;
+    entries.iter().filter(|it| it.event.time > noted).filter_map(|it| it.event.act()).collect()
 }
 
 /// All or none.

@@ -172,6 +172,11 @@ impl Directory {
         toml_edit::de::from_str(&fs::read_to_string(self.path.join(AUDITED)).ok()?).ok()
     }
 
+    pub fn audited_unix_millis(&self) -> Option<u64> {
+        let written = self.path.join(AUDITED).metadata().ok()?.modified().ok()?;
+        written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis().try_into().ok()
+    }
+
     pub fn set_audited_values(&self, values: &Values) -> Result<()> {
         self.replace(AUDITED, &toml_edit::ser::to_string(values)?, 0o600)
     }

@@ -196,7 +196,10 @@ impl Directory {
             AUDITED,
             OPEN_BACKUPS,
         ];
+        // The memo, for one, may have been moved and left a link.
+        let is_linked = |file| own.iter().any(|name| inode(&self.path.join(name)) == Some(file));
         inode(&self.data()) == Some(holder)
+            || inode(path).is_some_and(is_linked)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
     }
 

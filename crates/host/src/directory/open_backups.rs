@@ -17,6 +17,8 @@ pub struct OpenBackup {
     pub snapshot: Option<u32>,
     /// When it is forgotten, once its connection has broken.
     pub until_unix_seconds: Option<u64>,
+    /// Where its first request began. Once it has ended, a request there begins a new backup.
+    pub first_offset: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -138,13 +138,20 @@ impl Node {
         let Some(changed_blocks) = changed_blocks.filter(|_| self.parts.writes.is_idle()) else {
             return Ok(false);
         };
-        if changed_blocks > 0 {
+        // In a cut even an equal image must count, or whatever the peer has written would replace it.
+        let switches = changed_blocks > 0 || self.phase.session().is_none();
+        if switches {
             self.start_afresh(asker.clone());
             self.memory.peer_missing_blocks = None;
         }
         let versions = &mut self.parts.versions;
-        let imported = versions.import(draft, changed_blocks, image.clone(), asker.clone());
-        if changed_blocks > 0 {
+        let imported = versions.import(
+            switches.then_some(draft),
+            changed_blocks,
+            image.clone(),
+            asker.clone(),
+        );
+        if switches {
             self.memory.advancing.finish(versions, draft);
         }
         self.parts.hold.found_in_store(versions, self.memory.draft_layouts.remove(&number));

@@ -24,16 +24,15 @@ impl Versions {
         self.prepare_to_mark(draft).then(|| self.compare(draft).expect("it is compared").len())
     }
 
-    /// No session is running, unless nothing differs.
+    /// Without a draft, the volume equals the image and stays. With one, no session is running.
     pub(crate) fn import(
         &mut self,
-        draft: VersionId,
+        draft: Option<VersionId>,
         changed_blocks: u64,
         Image { source, bytes, identity, in_use }: Image,
         asker: Option<Asker>,
     ) -> Imported {
-        let copy =
-            (changed_blocks > 0).then(|| self.switch_to_draft(draft, identity, in_use)).flatten();
+        let copy = draft.and_then(|it| self.switch_to_draft(it, identity, in_use));
         if let Some((Some(_), tip)) = self.last_import().filter(|_| !in_use) {
             notes::save(&mut self.store, IMPORT, &(None::<u64>, &tip));
         }

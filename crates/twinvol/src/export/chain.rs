@@ -192,7 +192,13 @@ fn check_chain(
             return Ok(());
         }
         let header = header_of(&older).with_context(|| cannot_read(&older))?;
-        let label = header.filter(|it| length >= it.least_file_bytes).context(broken)?.label;
+        let header = header.filter(|it| length >= it.least_file_bytes).context(broken)?;
+        ensure!(
+            !header.has_gaps(&File::open(&older)?)?,
+            "{} has zeros in the place of unreadable blocks; make it again, or take a full backup",
+            older.display()
+        );
+        let label = header.label;
         if label.backing.is_empty() {
             return Ok(());
         }

@@ -248,12 +248,15 @@ impl<'a> Image<'a> {
         let since = args.since.as_ref().map(|name| format!(" written since {name}"));
         let (whole, data) = (size(self.size_bytes), size(self.data_bytes));
         let sizes = format!("{whole}, holding {data}{}", since.unwrap_or_default());
+        let has_gaps = self.unreadable_blocks > 0;
         let length = match self.overlay.take() {
-            Some(it) => it.finish(&mut |at, bytes| self.output.put(at, bytes)).map_err(failed)?,
+            Some(it) => {
+                it.finish(has_gaps, &mut |at, bytes| self.output.put(at, bytes)).map_err(failed)?
+            }
             None => self.size_bytes,
         };
         self.output.finish(length).map_err(failed)?;
-        if self.unreadable_blocks > 0 {
+        if has_gaps {
             let unreadable = blocks(self.unreadable_blocks);
             eprintln!("WARNING: zeros stand in for unreadable data: {unreadable}.");
         }
@@ -264,10 +267,8 @@ impl<'a> Image<'a> {
         // An export can take hours, in which something else may have taken the name.
         check_file(args)?;
         self.check_spoils_no_chain()?;
-        let _or_it_is_compared = self
-            .snapshot
-            .filter(|_| self.unreadable_blocks == 0)
-            .map(|it| full::mark(draft.file(), it));
+        let _or_it_is_compared =
+            self.snapshot.filter(|_| !has_gaps).map(|it| full::mark(draft.file(), it));
         ensure!(
             occupant(&args.file).is_none_or(|it| Some(it) == self.earlier),
             "{} was written during this export, and may be newer, so it is left as it is; export again",

@@ -59,7 +59,7 @@ impl Overlay {
     }
 
     /// Returns the file's length.
-    pub(super) fn finish(mut self, write: Write) -> io::Result<u64> {
+    pub(super) fn finish(mut self, has_gaps: bool, write: Write) -> io::Result<u64> {
         self.send_header(write)?;
         let (table, header) = (self.layout.end_table(), self.layout.header(&self.label));
         match self.sent_header {
@@ -67,7 +67,10 @@ impl Overlay {
             Some(_) => return Err(io::Error::other("the changes were not as announced")),
             None => write(0, &header)?,
         }
-        table.into_iter().chain(self.layout.rest()).try_for_each(|(at, it)| write(at, &it))?;
+        table
+            .into_iter()
+            .chain(self.layout.rest(has_gaps))
+            .try_for_each(|(at, it)| write(at, &it))?;
         Ok(self.layout.file_bytes())
     }
 }

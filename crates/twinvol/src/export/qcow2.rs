@@ -10,6 +10,10 @@
 //! QEMU reads zeros beyond a file's end, and zeros in a table mean "as in the older backup". But it
 //! refuses a file whose directory of bitmaps is zeros. So that comes last, and none that is cut short opens.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
@@ -20,6 +24,8 @@ const BACKING_FORMAT: u32 = 0xe279_2aca;
 const SNAPSHOT: u32 = u32::from_be_bytes(*b"twin");
 const BITMAPS: u32 = 0x2385_2875;
 const BITMAP_NAME: [u8; 8] = *b"complete";
+/// Its name if zeros stand in for unreadable blocks. A stream's header has gone before that is known.
+const GAPS_NAME: [u8; 8] = *b"has-gaps";
 const BITMAP_ENTRY_BYTES: u64 = 32;
 /// After these come the extensions, the end of those, and the backing file's name.
 const FIXED_BYTES: usize = 104;
@@ -56,6 +62,7 @@ pub(super) struct Header {
     pub(super) label: Label,
     /// A shorter file lacks something that the header points to.
     pub(super) least_file_bytes: u64,
+    directory_end: u64,
 }
 
 impl Format {
@@ -106,7 +113,14 @@ impl Header {
         let l1_end = long(header, 40)?.saturating_add(u64::from(word(header, 36)?) * 8);
         let directory = long(bitmaps, 16).zip(long(bitmaps, 8));
         let directory_end = directory.map_or(0, |(at, length)| at.saturating_add(length));
-        Some(Header { label, least_file_bytes: l1_end.max(directory_end) })
+        Some(Header { label, least_file_bytes: l1_end.max(directory_end), directory_end })
+    }
+
+    /// Whether zeros stand in for unreadable blocks in the whole file that has this header.
+    pub(super) fn has_gaps(&self, file: &File) -> io::Result<bool> {
+        let mut name = [0; GAPS_NAME.len()];
+        file.read_exact_at(&mut name, self.directory_end.saturating_sub(GAPS_NAME.len() as u64))?;
+        Ok(name == GAPS_NAME)
     }
 }
 
@@ -207,7 +221,7 @@ impl Layout {
     }
 
     /// All that follows the last table, in order.
-    pub(super) fn rest(&self) -> impl Iterator<Item = Piece> {
+    pub(super) fn rest(&self, has_gaps: bool) -> impl Iterator<Item = Piece> {
         let Tail { counts, count_table, l1, bitmap_table, bitmap_directory, end } = self.tail();
         let cluster = self.cluster_bytes;
         let places = (counts..count_table).step_by(small(cluster));
@@ -219,7 +233,8 @@ impl Layout {
             self.l1.iter().map(move |(index, at)| (l1 + index * 8, bytes_of([at | COPIED])));
         // One entry in its table, no flags, of dirty blocks, a bit for each GiB, and the name's length.
         let fields = [0, 0, 0, 1, 0, 0, 0, 0, 1, 30, 0, 8, 0, 0, 0, 0];
-        let bitmap = [&bitmap_table.to_be_bytes()[..], &fields, &BITMAP_NAME].concat();
+        let name = if has_gaps { GAPS_NAME } else { BITMAP_NAME };
+        let bitmap = [&bitmap_table.to_be_bytes()[..], &fields, &name].concat();
         ones.chain([(count_table, bytes_of(places))])
             .chain(entries)
             .chain([(bitmap_directory, bitmap)])

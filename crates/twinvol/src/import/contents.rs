@@ -1,7 +1,7 @@
 //! What the start of an image says about all of it.
 
 use bytes::Bytes;
-use twinvol_admin::report::partitions;
+use twinvol_admin::report::partitions::{self, Scheme, Table};
 use twinvol_store::BLOCK_BYTES;
 
 const UNPACK: &str = "unpack it into the command, as in";
@@ -44,7 +44,36 @@ fn has(head: &[u8], at: usize, magic: &[u8]) -> bool {
 }
 
 impl Layout {
+    /// A tool that makes a partition table may leave an old file system's signature beside it.
     pub(super) fn of(head: &[u8]) -> Option<Layout> {
+        Layout::of_table(head)
+            .into_iter()
+            .chain(Layout::of_file_system(head))
+            .max_by_key(|it| it.bytes)
+    }
+
+    fn of_table(head: &[u8]) -> Option<Layout> {
+        let mut block =
+            |it| head.chunks_exact(BLOCK_BYTES).nth(it as usize).map(Bytes::copy_from_slice);
+        let Table { scheme, partitions } = partitions::read(u64::MAX, &mut block).ok()??;
+        let start = partitions.iter().map(|it| it.bytes.start).min()?;
+        let has_file_system_at = |at| {
+            usize::try_from(at)
+                .ok()
+                .and_then(|at| Layout::of_file_system(head.get(at..)?))
+                .is_some()
+        };
+        // An MBR does not say that its sectors have 4 KiB. But a first partition begins at 1 MiB, as a rule.
+        let has_large_sectors = scheme == Scheme::Mbr
+            && !has_file_system_at(start)
+            && (8 * start == 1 << 20 || has_file_system_at(8 * start));
+        let end = partitions.iter().map(|it| it.bytes.end).max()?;
+        let id = if has(head, 512, b"EFI PART") { 568..584 } else { 440..444 };
+        let bytes = if has_large_sectors { 8 * end } else { end };
+        Some(Layout { name: "partition table", bytes, id: head.get(id)?.to_vec() })
+    }
+
+    fn of_file_system(head: &[u8]) -> Option<Layout> {
         let number =
             |bytes: &mut dyn Iterator<Item = &u8>| bytes.fold(0, |n, &it| n << 8 | u64::from(it));
         let big = |at, length| Some(number(&mut head.get(at..at + length)?.iter()));
@@ -58,11 +87,7 @@ impl Layout {
         } else if has(head, 0x10040, b"_BHRfS_M") {
             ("Btrfs file system", little(0x100d1, 8)?, 0x10020..0x10030)
         } else {
-            let mut block =
-                |it| head.chunks_exact(BLOCK_BYTES).nth(it as usize).map(Bytes::copy_from_slice);
-            let table = partitions::read(u64::MAX, &mut block).ok()??;
-            let id = if has(head, 512, b"EFI PART") { 568..584 } else { 440..444 };
-            ("partition table", table.partitions.iter().map(|it| it.bytes.end).max()?, id)
+            return None;
         };
         Some(Layout { name, bytes, id: head.get(id)?.to_vec() })
     }
