@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use twinvol_mirror::{Freshness, Rule, State};
-use twinvol_service::runner::{Probe, Stage, Task};
+use twinvol_service::runner::{Probe, SELLERS_PROBE_INTERVAL, Stage, Task};
 use twinvol_service::{Ask, Plan, Problem};
 
 use super::runner::Runner;
@@ -53,6 +53,8 @@ struct Knowledge {
     address_heard_at: Duration,
     /// When it last heard no other seller there.
     unrivalled_at: Duration,
+    /// When there was last none that could have told it of its seniority.
+    out_of_earshot_at: Duration,
     /// When all of the service last ran here, and when it did so with its device.
     was_up_at: Duration,
     sold_at: Duration,
@@ -205,12 +207,13 @@ impl Judge {
             "{side} takes the service for stopped, while its linked peer serves"
         );
         let [ours, theirs] = self.serving_since(scene, side);
+        let told_by =
+            known.unrivalled_at.min(known.out_of_earshot_at + SELLERS_PROBE_INTERVAL + TURN);
         assert!(
             ours > known.woke_at
                 || !scene.runners[side.peer()].has_mount()
                 || ours < theirs + NEWS
-                || now
-                    < known.unrivalled_at.max(known.linked_at.unwrap_or_default()).max(ours) + NEWS,
+                || now < told_by.max(known.linked_at.unwrap_or_default()).max(ours) + NEWS,
             "{side} has woken after a takeover, hears that, and sells on"
         );
         match task {
@@ -271,6 +274,13 @@ impl Judge {
         }
         let peer_has_served = now > self.sides[side.peer()].unmounted_at + NEWS;
         let peer_asks = self.sides[side.peer()].ask.is_some();
+        let rival = &scene.runners[side.peer()].report;
+        let can_tell = scene.hears_peers_address(side)
+            && matches!(rival.stage, Stage::Starting | Stage::Running)
+            && rival.tells_seniority
+            && !rival.is_detached
+            && self.sides[side.peer()].started_at.is_some()
+            && now < self.sides[side.peer()].ran_at + TURN;
         let known = &mut self.sides[side];
         known.wanted_at = known.wanted_at.max(*known.started_at.get_or_insert(now));
         let gap = now - std::mem::replace(&mut known.ran_at, now);
@@ -285,6 +295,9 @@ impl Judge {
             || report.rivals_seniority.is_none()
         {
             known.unrivalled_at = now;
+        }
+        if !can_tell || !scene.runners[side].has_address || gap > TURN {
+            known.out_of_earshot_at = now;
         }
         known.has_heard_seller |= report.rivals_seniority.is_some();
         let started_at = scene.runners[side].started_at;
@@ -348,11 +361,15 @@ impl Judge {
         let theirs = peers.serves_since[0].max(peers.woke_at);
         let has_woken = known.woke_at > runner.started_at && runner.report.probe == Probe::Answers;
         let is_unknown = runner.report.rivals_seniority.is_none() && now < ours + FIRST_PROBE;
+        // It may have begun to fail meanwhile.
+        let has_failed = runner.report.trouble.is_some() && known.was_up_at <= runner.started_at;
+        let is_start = runner.report.stage == Stage::Starting || has_failed;
         match runner.report.stage {
             Stage::Fencing if scene.is_linked(side) => return,
-            // It may have begun to fail meanwhile.
             Stage::Starting | Stage::Stopping
-                if now < known.asked_away_at + NEWS && now >= runner.started_at + SLOW_START =>
+                if is_start
+                    && now < known.asked_away_at + NEWS
+                    && now >= runner.started_at + SLOW_START =>
             {
                 return;
             }
