@@ -15,7 +15,7 @@ With T74's fix, only a new runner whose start had ended told its time of service
 
 A runner tells it from when it has the address, and marks that it is still starting, so that the standby's alarm stays.
 
-Beside 0.2.0 two runs look alike. The seller is cut off from both networks, pauses, wakes, hears silence for two minutes, and then an answer. In one run the standby took over during the pause. In the other it was down, and started long after. 0.2.0 sends the same frames in both. Stopping was tried, and is T74, which takes the earlier sales from the tills. Selling on is what 0.2.0 does, and raises an alarm.
+Beside 0.2.0 two runs look alike. The seller is cut off from both networks, pauses, wakes, hears silence for over ten minutes, and then an answer. In one run the standby took over during the pause. In the other it was down, and started long after. 0.2.0 sends the same frames in both. Stopping was tried, and is T74, which takes the earlier sales from the tills. Selling on is what 0.2.0 does, and raises an alarm. That is a choice between two harms, and does not show that no fix exists. The same holds between new runners on a network that drops the frames' padding.
 
 ## Test
 

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinvol_mirror::Act;
 
 use crate::plan::Plan;
 
@@ -35,6 +36,9 @@ pub struct Record {
     /// How long it has sold without its peer, since the two last agreed on who sells.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_apart: Duration,
+    /// What to audit once the runner has stopped the service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) stop: Option<Act>,
 }
 
 /// The operators' last word on either node. The later one is the greater.
@@ -82,6 +86,17 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stop_that_is_under_way_is_read_back() {
+        let asker = Some(twinvol_mirror::Asker::new("root", "a test", None));
+        let step = twinvol_mirror::ServiceStep::Move;
+        let record = Record {
+            stop: Some(Act::Service { asker, step, reason: "it goes to b".into() }),
+            ..Record::default()
+        };
+        assert_eq!(record, serde_json::from_str(&serde_json::to_string(&record).unwrap()).unwrap());
+    }
 
     #[test]
     fn a_saved_record_keeps_its_meaning() {

@@ -110,7 +110,7 @@ impl Service {
                 "its file system was still in use, and was shut down so that {} can serve",
                 self.peer()
             );
-            self.stop = Some(Act::Service { asker: None, step: ServiceStep::Stop, reason });
+            self.record.stop = Some(Act::Service { asker: None, step: ServiceStep::Stop, reason });
             self.give(Task::Detach);
         }
     }

@@ -7,7 +7,6 @@ use twinvol_mirror::{Act, Asker, ServiceStep};
 
 use super::state::{Failures, Refusal, Service};
 use crate::note::{Goal, Note, Request, Unfit};
-use crate::record::Record;
 use crate::runner::{Probe, Stage, Task};
 
 /// A request fails once nothing has been starting or stopping for this long.
@@ -54,7 +53,7 @@ impl Service {
         asker.node.clone_from(&self.name);
         let goal = match ask {
             Ask::Unset => {
-                self.record = Record { plan: None, has_taken_over: false, ..self.record };
+                (self.record.plan, self.record.has_taken_over) = (None, false);
                 None
             }
             _ if self.record.plan.is_none() => return Err(Refusal::Unset),
@@ -172,7 +171,7 @@ impl Service {
             }
             _ => return,
         };
-        self.stop = Some(Act::Service { asker: Some(request.asker.clone()), step, reason });
+        self.record.stop = Some(Act::Service { asker: Some(request.asker.clone()), step, reason });
         self.give(task);
     }
 

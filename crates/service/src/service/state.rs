@@ -49,8 +49,6 @@ pub struct Service {
     pub(super) sole_at: Duration,
     /// When a kept device last did not stand in the way of the peer's claim.
     pub(super) unhindered_at: Duration,
-    /// What to audit once that has stopped the service.
-    pub(super) stop: Option<Act>,
     pub(super) failures: Failures,
 
     pub(super) ours: Note,
@@ -240,7 +238,7 @@ impl Service {
     }
 
     pub(super) fn halt(&mut self, step: ServiceStep, reason: String) {
-        self.stop = Some(Act::Service { asker: None, step, reason });
+        self.record.stop = Some(Act::Service { asker: None, step, reason });
         self.give(Task::Halt);
     }
 }

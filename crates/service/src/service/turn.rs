@@ -55,7 +55,6 @@ impl Service {
             woke_at: None,
             last_run: None,
             order: None,
-            stop: None,
             failures: Failures::default(),
             ours: Note::default(),
             theirs: None,
@@ -104,18 +103,20 @@ impl Service {
         }
         self.runner = Some(report);
 
-        let has_ended = before.may_have_mount() && self.stage() == Stage::Idle;
+        // It may have ended while the daemon was down.
+        let has_ended =
+            (before.may_have_mount() || self.record.stop.is_some()) && self.stage() == Stage::Idle;
         if has_ended && done == Some(Task::Yield) {
             self.failures.retry_at = now + AFTER_YIELDING;
         }
+        if self.stage().is_up() {
+            self.record.stop = None;
+        }
         match (done, trouble) {
             (Some(Task::Fence), trouble) => self.fenced(now, trouble),
-            (Some(Task::Yield), Some(trouble)) if !has_ended => {
-                self.stop = None;
-                self.fail_request(&trouble);
-            }
+            (Some(Task::Yield), Some(trouble)) if !has_ended => self.fail_request(&trouble),
             _ if !has_ended => {}
-            _ if self.stop.is_some() => self.acts.extend(self.stop.take()),
+            _ if self.record.stop.is_some() => self.acts.extend(self.record.stop.take()),
             (_, Some(trouble)) => self.failed(now, trouble),
             _ if is_leaving => self.audit(ServiceStep::Stop, None, "its runner was shut down"),
             _ => self.audit(ServiceStep::Stop, None, "its settings were changed"),

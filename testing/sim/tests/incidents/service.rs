@@ -907,3 +907,18 @@ fn a_standby_that_has_heard_the_seller_since_its_restart_takes_over_in_time() {
     depot.lose_power(A);
     assert_starts(&mut depot, B, 29..32);
 }
+
+#[test]
+fn a_move_is_audited_although_the_sellers_daemon_restarts_meanwhile() {
+    for down_seconds in [0, 4] {
+        let mut depot = depot();
+        depot.begin_asking(A, Ask::Move(B.name().into()));
+        depot.until(|it| it.sellers().is_empty());
+        depot.kill_daemon(A);
+        depot.run_for(down_seconds);
+        depot.start(A);
+        depot.run_for(20);
+        let ends = audited(&depot, A).into_iter().filter(|it| it.0 != ServiceStep::Start);
+        assert_eq!(Vec::from_iter(ends.map(|it| it.0)), [ServiceStep::Move]);
+    }
+}
