@@ -1,6 +1,6 @@
 # K16: A restore goes unnoticed without birth times, or with a clock that is behind
 
-Status: fixed
+Status: open in part
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -29,7 +29,8 @@ A file system with neither birth times nor file handles cannot prove a clean sto
 
 ## Tests
 
-These fail without their part of the fix: `a_backup_is_recognised_on_a_file_system_without_birth_times`, `a_cold_backup_that_is_of_files_without_birth_times` and both that begin `a_backup_that_is_put_back_while_the_clock`. The attribute has no test.
+These fail without their part of the fix: `a_backup_is_recognised_on_a_file_system_without_birth_times`, `a_cold_backup_that_is_of_files_without_birth_times` and two that begin `a_backup_that_is_put_back_while_the_clock`. The attribute has no test.
+A third, `a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too`, is expected to fail.
 
 ## Cost
 

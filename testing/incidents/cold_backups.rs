@@ -86,13 +86,11 @@ fn a_cold_backup_that_is_written_over_both_nodes_after_more_sales_is_found_out()
     }
 }
 
-/// K16. Such small inodes have no room for a birth time.
+/// K16.
 #[test]
 fn a_cold_backup_that_is_of_files_without_birth_times_costs_nothing_either() {
     wait_for_turn();
-    let image = tempfile::NamedTempFile::new().unwrap();
-    tool("mkfs.ext4", &["-q", "-I", "128", text(image.path()), "1G"]);
-    let disk = Mount::new(image.path());
+    let disk = Mount::without_birth_times();
     let data = disk.join("data");
     let depot = depot().config("peer_search = '100ms'");
     let pair = crate::failed_disk::with_data_in(depot, twinvol_rig::Side::B, &data);

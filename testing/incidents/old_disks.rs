@@ -1,11 +1,13 @@
 //! Disks that are empty, restored from a backup, or cloned.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use twinvol_rig::{Node, Pair, Side};
 
+use crate::failed_disk::put_data_in;
 use crate::support::*;
 
 #[test]
@@ -290,13 +292,11 @@ fn a_backup_that_is_copied_without_its_times_is_recognised() {
     });
 }
 
-/// K16. Such small inodes have no room for a birth time.
+/// K16.
 #[test]
 fn a_backup_is_recognised_on_a_file_system_without_birth_times() {
     wait_for_turn();
-    let image = tempfile::NamedTempFile::new().unwrap();
-    tool("mkfs.ext4", &["-q", "-I", "128", text(image.path()), "1G"]);
-    let disk = Mount::new(image.path());
+    let disk = Mount::without_birth_times();
     let data = disk.join("data");
     let depot = depot().config("peer_search = '100ms'");
     let pair = crate::failed_disk::with_data_in(depot, Side::B, &data);
@@ -311,6 +311,40 @@ fn a_backup_is_recognised_on_a_file_system_without_birth_times() {
     places.iter().for_each(|(place, backup)| copy_dir(&pair.scratch().join(backup), place));
     pair.b.start();
     assert_critical(&pair.b, "OLD_DISK");
+}
+
+/// T143. That release recorded no home on such a file system. Nor does this one, while it sees no seal.
+#[test]
+fn without_birth_times_a_backup_from_0_2_0_is_recognised_and_an_upgrade_is_no_restore() {
+    wait_for_turn();
+    let disk = Mount::without_birth_times();
+    let (data, unsealed) = (disk.join("data"), disk.join("unsealed"));
+    let pair = depot().config("peer_search = '100ms'").init();
+    put_data_in(&pair.b, &data);
+    pair.b.start();
+    pair.b.stop();
+    put_data_in(&pair.b, &unsealed);
+    store_files().for_each(|name| symlink(data.join(name), unsealed.join(name)).unwrap());
+    pair.start();
+    pair.wait_for("connected");
+    let mut record = Record::written(&pair.b, 0..10);
+    pair.nodes().iter().for_each(|node| node.stop());
+    put_data_in(&pair.b, &data);
+
+    let places = [(&data, "data"), (&pair.b.settings.dir, "directory")];
+    places.iter().for_each(|(place, backup)| copy_dir(place, &pair.scratch().join(backup)));
+    pair.b.start();
+    record.write(&pair.b, 0..10);
+    pair.b.stop();
+    std::thread::sleep(A_WHILE);
+    places.iter().for_each(|(place, backup)| copy_dir(&pair.scratch().join(backup), place));
+    for _ in 0..2 {
+        let refusal = pair.b.run("export", &[text(&pair.scratch().join("image"))]).refused();
+        assert!(refusal.contains("files are copies"), "{refusal}");
+        pair.b.start();
+        assert_critical(&pair.b, "OLD_DISK");
+        pair.b.stop();
+    }
 }
 
 fn written_files() -> impl Iterator<Item = String> {

@@ -52,7 +52,8 @@ impl Handle {
         }
         // The files' locks keep this from the old disk while that still has writes under way.
         let mut files = directory.open_store(lock, true)?;
-        let config = Config { home: files.home(), ..config.clone() };
+        let config =
+            Config { home: files.home(), home_since: files.home_since(), ..config.clone() };
         let failed = || format!("cannot open the store in {}", data.display());
         let mut converted = None;
         if let Some(older) = Opened::find_older(&mut files, stranded).with_context(failed)? {

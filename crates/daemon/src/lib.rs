@@ -237,7 +237,7 @@ fn recover(
     config: Config,
     memo: Option<&[u8]>,
 ) -> Result<Recovered> {
-    let config = Config { home: files.home(), ..config };
+    let config = Config { home: files.home(), home_since: files.home_since(), ..config };
     let failed = || format!("cannot open the store in {}", directory.path().display());
     let mut converted = None;
     if let Some(older) = OlderStore::find(&mut files, memo).with_context(failed)? {

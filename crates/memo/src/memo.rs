@@ -211,6 +211,11 @@ impl Memo {
         self.runs.last().map(|run| run.0)
     }
 
+    /// Its number is never behind the clock.
+    pub fn is_from_before(&self, unix_millis: u64) -> bool {
+        self.number < unix_millis
+    }
+
     pub fn is_older_than(&self, other: &Memo) -> bool {
         self.number < other.number
     }

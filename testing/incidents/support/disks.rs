@@ -104,6 +104,13 @@ impl Mount {
         Mount::with(image, "loop")
     }
 
+    /// Such small inodes have no room for them.
+    pub(crate) fn without_birth_times() -> Mount {
+        let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
+        tool("mkfs.ext4", &["-q", "-I", "128", text(image.path()), "1G"]);
+        Mount::new(image.path())
+    }
+
     /// A new file system in one partition of the image.
     pub(crate) fn format_part(image: &Path, bytes: &Range<u64>) -> Mount {
         Mount::mkfs(image, bytes);

@@ -224,6 +224,12 @@ impl Files {
         self.kept_home.or_else(|| home(identity_of(self.get(File::Blocks)), self.sealed))
     }
 
+    /// See [`Config::home_since`](twinvol_mirror::Config::home_since).
+    pub fn home_since(&self) -> Option<u64> {
+        let sealed = self.sealed?.as_millis().try_into().ok();
+        self.kept_home.map_or(sealed, |_| Some(0))
+    }
+
     /// They are known to be the files that had this home, whatever the seal shows.
     pub(crate) fn keep_home(&mut self, home: u64) {
         self.kept_home = Some(home);

@@ -21,6 +21,7 @@ use twinvol_admin::report::{Range, Report};
 use twinvol_daemon::link::key_check;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::memo::MemoFile;
+use twinvol_host::disk::Files;
 use twinvol_mirror::{
     Access, BackupFlaw, CopyId, Export, Freshness, Offline, Refusal, State, Status, Walked,
 };
@@ -202,7 +203,7 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let [snapshot, since] = choose(image, &snapshots, store.size_bytes(image.args.copy), read)?;
     let export = if let Some(snapshot) = snapshot {
         snapshot.check_complete()?;
-        if store.is_behind(memo.as_deref())? || store.has_moved(files.home()) {
+        if store.is_behind(memo.as_deref())? || store.has_moved(files.home(), files.home_since())? {
             image.admit_flaw(OLD_DISK)?;
         }
         let has_loss = store.has_loss(memo.as_deref())?;
@@ -225,7 +226,7 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
         );
         Export::Volume
     } else {
-        check_stopped(image, &store, memo.as_deref(), files.home())?;
+        check_stopped(image, &store, memo.as_deref(), &files)?;
         image.args.copy.map_or(Export::Volume, Export::Copy)
     };
     image.lack(store.unreadable_blocks(export).ok_or(Refusal::NoSuchCopy)?)?;
@@ -260,7 +261,7 @@ fn check_stopped(
     image: &Image<'_>,
     store: &Offline,
     memo: Option<&[u8]>,
-    home: Option<u64>,
+    files: &Files,
 ) -> Result<()> {
     let (args, copies, loss) = (image.args, store.copies(), BackupFlaw::Loss.to_string());
     let flaw = match args.copy {
@@ -280,7 +281,7 @@ fn check_stopped(
         None if store.has_loss(memo)? => Some(loss.as_str()),
         None if store.is_behind(memo)? => Some("this volume lacks acknowledged writes"),
         None => store
-            .has_moved(home)
+            .has_moved(files.home(), files.home_since())?
             .then_some("this node's files are copies, and may be an old backup"),
     };
     let Some(flaw) = flaw else {

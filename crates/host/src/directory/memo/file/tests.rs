@@ -140,23 +140,34 @@ fn a_backup_that_is_put_back_while_the_clock_is_far_behind_is_told_by_that() {
     assert!(MemoFile::open(path).unwrap().0.touched_at.is_some());
 }
 
-/// K16. Both files are as a clock that is a minute ahead has left them.
 #[test]
 fn a_backup_that_is_put_back_while_the_clock_is_a_minute_behind_does_not_pass_for_the_last_save() {
+    is_found_with_a_clock_behind(60, 0);
+}
+
+#[test]
+#[should_panic(expected = "it passes for the last save")]
+fn a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too() {
+    is_found_with_a_clock_behind(5, 5);
+}
+
+/// K16. Both files are as a clock that is so many `seconds` ahead has left them.
+fn is_found_with_a_clock_behind(seconds: u64, floors_age: u64) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("memo");
     let (mut file, _) = MemoFile::open(path.clone()).unwrap();
     file.save(b"backup").unwrap();
     assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"backup");
-    let (minute, mut saver) = (60_000_000, Saver::new(file.found()));
+    let (ahead, mut saver) = (seconds * 1_000_000, Saver::new(file.found()));
     saver.save(SaveId(1), "backup".into());
-    file.sequence += minute * TICKS - 1;
+    file.sequence += ahead * TICKS - 1;
     file.write_slot(&mut saver.begin_write().unwrap()).unwrap();
     let line = fs::read_to_string(stamp_of(&path)).unwrap();
-    let fields = line.split_whitespace().zip([1, 1, TICKS, 1]);
-    let later = fields.map(|(it, unit)| (it.parse::<u64>().unwrap() + minute * unit).to_string());
+    let fields =
+        line.split_whitespace().zip([ahead, ahead, ahead * TICKS, ahead - floors_age * 1_000_000]);
+    let later = fields.map(|(it, more)| (it.parse::<u64>().unwrap() + more).to_string());
     fs::write(stamp_of(&path), Vec::from_iter(later).join(" ")).unwrap();
-    assert_ne!(MemoFile::peek(path.clone()).unwrap(), b"backup");
+    assert_ne!(MemoFile::peek(path.clone()).unwrap(), b"backup", "it passes for the last save");
     assert_ne!(MemoFile::open(path).unwrap().1.unwrap(), b"backup");
 }
 
