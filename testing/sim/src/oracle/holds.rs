@@ -589,7 +589,11 @@ impl Oracle {
                 let had = holds.had_through_peer.entry(key).or_default();
                 had.add(&self.nodes[side.peer()].disk.volume.may_have);
             }
-            holds.held_through_peer.extend(holders.keys().cloned());
+            // They are holders as soon as the volume turns exclusive, with what they have read before.
+            let open = holds.connections.values().filter(|it| it.writable && it.is_open);
+            holds
+                .held_through_peer
+                .extend(holders.keys().chain(open.map(|it| &it.who.key)).cloned());
         } else if self.nodes[side].claims.connected {
             holds.held_through_peer.clear();
             holds.had_through_peer.clear();
