@@ -48,12 +48,12 @@ The loser is paused just as it has switched to a promoted volume, and the link i
 
 ## Tests
 
-The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+The stories that are named above and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
 `a-first-write-that-no-memo-has` showed that fence on a node whose disk is out, which [N54](N54-a-guests-unanswered-write.md) has ended.
 
 ## What is left
 
-[K28](K28-needless-alarms-after-restores.md) and [K48](K48-accept-closes-clients-twice.md) have since ended most of what follows an `accept`. Each of the others errs on the safe side.
+[K28](K28-needless-alarms-after-restores.md) and [K48](K48-accept-closes-clients-twice.md) have since ended most of what follows an `accept`, and [K47](K47-a-holder-is-fenced-for-its-own-first-write.md) the fence. Each of the others errs on the safe side.
 
 ## Not traced
 

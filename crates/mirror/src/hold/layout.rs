@@ -4,12 +4,23 @@
 //! of random bytes in 2^44, and only the volume's first block is put to it.
 
 use twinvol_store::disk::Disk;
-use twinvol_store::{BLOCK_BYTES, Contents, read_now};
+use twinvol_store::{BLOCK_BYTES, Contents, offset_of, read_now};
+
+use crate::change::{Body, Span};
 
 /// The blocks that [`recognise`] looks at.
 pub(crate) const TELLING_BLOCKS: [u32; 2] = [0, 16];
 
 const SECTOR_BYTES: usize = 512;
+
+/// The rest of a block that it writes only in part is not known yet.
+pub(super) fn may_make_layout(span: &Span) -> bool {
+    let Body::Data(data) = &span.body else { return false };
+    TELLING_BLOCKS.into_iter().filter(|it| span.blocks().contains(it)).any(|block| {
+        let at = offset_of(block).checked_sub(span.offset).and_then(|it| usize::try_from(it).ok());
+        at.and_then(|at| data[at..].first_chunk()).is_none_or(|it| recognise(block, it).is_some())
+    })
+}
 
 fn has(data: &[u8], at: usize, bytes: &[u8]) -> bool {
     data[at..].starts_with(bytes)

@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 use twinvol_history::Tip;
 
 use super::cache::{Cache, Disk, Served};
-use super::layout::{TELLING_BLOCKS, recognise};
+use super::layout::{TELLING_BLOCKS, may_make_layout, recognise};
 use crate::api::{
     Access, Act, Asker, Client, ClientId, ClientInfo, Denial, Effect, Likeness, Manner, Notice,
     Program, RequestError, ShownClients, plain,
 };
-use crate::change::Change;
+use crate::change::{Change, Span};
 use crate::out::Out;
 use crate::versions::{PeerView, Versions};
 use crate::wire::Claim;
@@ -115,7 +115,9 @@ pub(crate) struct Hold {
     /// Counts the changes that the peer should hear of.
     revision: u64,
     /// See [`Self::may_send`].
-    is_noting_fences: bool,
+    is_noting: bool,
+    /// [`Cache::was_linked`], when a write last waited for the memo to have that.
+    noted_as_linked: Option<bool>,
     /// A write of this turn has made the volume exclusive, and the cache has yet to take in those before it.
     has_just_turned: bool,
     /// The holders may be of several programs, which opened before the volume was exclusive.
@@ -161,7 +163,8 @@ impl Hold {
             was_linked: true,
             is_on_peer: true,
             revision: 0,
-            is_noting_fences: false,
+            is_noting: false,
+            noted_as_linked: None,
             has_just_turned: false,
             ousted: Vec::new(),
             wrote_last: false,
@@ -949,14 +952,40 @@ impl Hold {
     }
 
     /// Whether this client's write may go to the peer yet. From there it lands even if the client or this
-    /// node dies, so the fences that it calls for come first.
-    pub(crate) fn may_send(&mut self, versions: &mut Versions, client: ClientId) -> bool {
-        if self.admit(Some(client)).is_ok() && self.fence_those_that_made_way(versions, client) {
+    /// node dies, so the fences that it calls for come first. So does the record that it is a holder's own.
+    pub(crate) fn may_send(
+        &mut self,
+        versions: &mut Versions,
+        client: ClientId,
+        span: &Span,
+    ) -> bool {
+        if self.admit(Some(client)).is_ok()
+            && (self.fence_those_that_made_way(versions, client)
+                | self.note_first_write(versions, span))
+        {
             versions.await_memo();
-            self.is_noting_fences = true;
+            self.is_noting = true;
         }
-        self.is_noting_fences &= !versions.durability().is_noted();
-        !self.is_noting_fences
+        self.is_noting &= !versions.durability().is_noted();
+        !self.is_noting
+    }
+
+    /// [`Self::may_send`] has last said no.
+    pub(crate) fn is_noting(&self) -> bool {
+        self.is_noting
+    }
+
+    /// Returns whether a crash could so far make this write pass for an earlier holder's.
+    fn note_first_write(&mut self, versions: &mut Versions, span: &Span) -> bool {
+        let Cache { has_written, was_linked, .. } = self.saved.cache;
+        let is_due = !(has_written && self.noted_as_linked == Some(was_linked))
+            && self.has_cache()
+            && (self.is_exclusive() || (self.access() == Access::Auto && may_make_layout(span)));
+        if is_due {
+            (self.saved.cache.has_written, self.noted_as_linked) = (true, Some(was_linked));
+            self.save_quietly(versions);
+        }
+        is_due
     }
 
     fn reassign(&mut self, is_meant: impl Fn(&Known) -> bool, role: Role) -> usize {

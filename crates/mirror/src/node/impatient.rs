@@ -152,7 +152,10 @@ impl Node {
         let (now, limit) = (self.parts.out.now, self.impatience.for_peer() * OWN_DISKS_SHARE);
         let stalled_for = self.parts.versions.store().stalled_for(now);
         let stalls = stalled_for > limit / 4;
-        let asks = stalls && self.memory.is_impatient && self.parts.writes.has_parked();
+        let awaits_note =
+            self.parts.hold.is_noting() && self.parts.writes.oldest_queued().is_some();
+        let asks =
+            stalls && self.memory.is_impatient && (self.parts.writes.has_parked() || awaits_note);
         let peer_commits = match &mut self.phase {
             Phase::Session(session) => session.ask_for_commit(now, asks),
             _ => false,

@@ -125,7 +125,7 @@ impl Writes {
                 (Room::Yes | Room::No, _) => {}
             }
             let sender = next.origin.client().filter(|_| !matches!(route, Route::Alone(_)));
-            if sender.is_some_and(|client| !hold.may_send(versions, client)) {
+            if sender.is_some_and(|client| !hold.may_send(versions, client, &next.span)) {
                 break;
             }
             let mut write = self.queue.pop_front().expect("it was just seen");

@@ -406,6 +406,53 @@ fn an_idle_holder_that_a_restore_brings_back_is_fenced_although_the_peer_has_cra
     assert_eq!(let_in, []);
 }
 
+/// K47.
+#[test]
+fn a_holder_is_not_fenced_if_its_node_dies_with_its_disk_within_its_first_write() {
+    let mut fenced = Vec::new();
+    let cases = (0..3).flat_map(|seed| Side::BOTH.map(|side| (seed, side)));
+    for ((seed, side), steps) in cases.flat_map(|case| (0..40).map(move |steps| (case, steps))) {
+        let mut pair = filled_with(exclusive_and_remote(seed));
+        pair.leave(A);
+        pair.use_client(side, 1);
+        pair.connect(side);
+        pair.run_for(millis(1500));
+        pair.hang_memo(side, true);
+        pair.start_write(side, 0..3);
+        let before_it_is_late = pair.now() + millis(100);
+        (0..steps).for_each(|_| _ = pair.step(before_it_is_late));
+        pair.lose_power(side);
+        pair.hang_memo(side, false);
+        pair.set_memo_goes_too(false);
+        pair.empty_disk(side);
+        pair.start(side);
+        pair.run_for(millis(1000));
+        fenced.extend(pair.try_write(side, 1).is_err().then_some((seed, side, steps)));
+    }
+    assert_eq!(fenced, []);
+}
+
+#[test]
+fn a_holders_first_write_waits_no_longer_for_a_hung_disk_than_its_second() {
+    for side in Side::BOTH {
+        let [first, second] = [0, 1].map(|earlier| {
+            let mut setup = exclusive_and_remote(1);
+            (setup.config.patience, setup.config.peer_patience) = (millis(700), millis(1000));
+            let mut pair = filled_with(setup);
+            pair.leave(A);
+            pair.use_client(side, 1);
+            pair.connect(side);
+            (0..earlier).for_each(|block| _ = pair.write(side, block));
+            pair.run_for(millis(1500));
+            pair.hang_disk(side, true);
+            let began = pair.now();
+            pair.write(side, 1);
+            pair.now() - began
+        });
+        assert!(first < second + millis(100), "{first:?} against {second:?} on {side}");
+    }
+}
+
 #[test]
 fn a_restored_holder_is_not_fenced_while_the_peer_goes_on_serving_it() {
     for (seed, writer) in (0..8).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
