@@ -13,13 +13,13 @@ The memo carried only resolves and releases.
 
 ## Fix
 
-While the disk is out, the memo also carries other decisions and losses, within the same bound of eight entries of 1 KiB.
-Further ones, and cuts, still go with the daemon. Refusing a ninth decision could keep a depot from selling.
+While the disk is out, the memo also carries other decisions and losses, within the same 8 KiB. At first that room held only eight entries, however short. It is now counted in bytes.
+Further ones, and cuts, still go with the daemon. More room needs another format of the memo's file. Refusing a further decision could keep a depot from selling.
 
 ## Test
 
 `decisions_outlast_the_daemon_while_neither_the_log_nor_the_data_disk_can_be_written` failed before.
-`a_ninth_decision_outlasts_the_daemon_too` is expected to fail.
+So did `a_ninth_decision_outlasts_the_daemon_too`. `decisions_beyond_the_memos_room_outlast_the_daemon_too` is expected to fail.
 
 ## Cost
 

@@ -303,9 +303,14 @@ fn decisions_outlast_the_daemon_while_neither_the_log_nor_the_data_disk_can_be_w
 }
 
 #[test]
-#[should_panic(expected = "expected one evict")]
 fn a_ninth_decision_outlasts_the_daemon_too() {
     decide_with_nowhere_to_log(8);
+}
+
+#[test]
+#[should_panic(expected = "expected one evict")]
+fn decisions_beyond_the_memos_room_outlast_the_daemon_too() {
+    decide_with_nowhere_to_log(240);
 }
 
 fn decide_with_nowhere_to_log(settings: u8) {
@@ -314,7 +319,10 @@ fn decide_with_nowhere_to_log(settings: u8) {
     settled(&pair.a);
     fs::rename(&log, &aside).unwrap();
     fs::create_dir(&log).unwrap();
-    (1..=settings).for_each(|it| drop(pair.a.run("set", &[&format!("reserve={it}%")]).ok()));
+    (1..=settings).for_each(|it| {
+        let reserve = if it <= 8 { format!("reserve={it}%") } else { format!("reserve={it}MiB") };
+        pair.a.run("set", &[&reserve]).ok();
+    });
     pair.fail_disk(Side::A);
     let mut holder = pair.a.client();
     Record::default().try_write(&mut holder, 0..1).unwrap();
