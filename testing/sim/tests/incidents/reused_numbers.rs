@@ -598,7 +598,7 @@ fn a_backup_of_the_data_alone_may_be_of_a_life_that_the_memo_never_had() {
 
 /// K40.
 #[test]
-#[should_panic(expected = "still waiting, at [Some(Diverged), Some(Diverged)]")]
+#[should_panic(expected = "the backup waits for a resolve")]
 fn a_backup_from_a_long_cut_needs_no_operator() {
     let mut pair = filled_pair(5);
     pair.separate();
@@ -609,6 +609,8 @@ fn a_backup_from_a_long_cut_needs_no_operator() {
     pair.set_memo_goes_too(false);
     pair.restore(&backup);
     pair.start(B);
+    pair.run_for(millis(5000));
+    assert_ne!(pair.status(B).state, State::Diverged, "the backup waits for a resolve");
     pair.heal_until(State::Connected);
 }
 
