@@ -39,4 +39,3 @@ From reading the core:
 - After promotions, the two nodes' counts in `diff` can disagree.
 - `empty` sometimes says that the volume would not fit, 15 s after the peer has freed enough.
 - Without birth times, a `chown` and then a return to 0.2.0 give a false `WRITES_MAY_BE_LOST`.
-- An unreadable end of the log still stops a start 3 s after a late memo has recovered.

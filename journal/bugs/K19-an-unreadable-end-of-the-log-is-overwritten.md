@@ -21,4 +21,4 @@ It assumes so only if the memo proves that no answered write is missing, as in [
 
 ## Cost
 
-Such a node sells nothing until the error passes or it is refilled. A bad sector that stalls its disk makes the start slower. `attach` still drops such a commit, and reports the loss, as G48 says.
+Such a node sells nothing until the error passes or it is refilled. A bad sector that stalls its disk makes the start slower. [T116](T116-a-blind-start-drops-commits.md) has since ended the memo's part in this.

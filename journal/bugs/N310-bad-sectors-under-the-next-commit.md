@@ -1,6 +1,6 @@
 # N310: A start refuses if two bad sectors lie where the next commit would go
 
-Status: fixed
+Status: open
 Found by: the simulations, on the [paged store](../paged-store.md). No release has it.
 
 ## How it shows
@@ -14,3 +14,13 @@ A zone of the log is used again with the sectors that went bad while it held dat
 ## Test
 
 `bad_sectors_where_the_next_commit_would_go`, and `read_errors_that_pass_never_make_a_start_drop_a_commit`. Seed 1446 failed just before the fix, and passed with it.
+
+## Why it is open again
+
+That fix lost data, as [K19](K19-an-unreadable-end-of-the-log-is-overwritten.md) and
+[T116](T116-a-blind-start-drops-commits.md) showed, so a node refuses again. T116 says what else was weighed.
+`a_node_starts_although_two_sectors_after_its_log_are_bad` is expected to fail.
+
+## Cost
+
+Such a node has to be refilled, as for two bad blocks in any other frame.

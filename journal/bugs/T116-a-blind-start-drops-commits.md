@@ -1,9 +1,9 @@
 # T116: A start during read errors drops commits that no memo names
 
-Status: open
+Status: fixed
 Found by: fresh schedules with bad reads: seeds 17001203450435, 17001203450808 and 17001203451307, and with `--restores` 17001203460906 and 17001300002422. It has not been tried on real daemons.
 
-## How it shows
+## How it showed
 
 Up to 16 blocks at the log's end cannot be read throughout a start, and can be read later. Then:
 
@@ -14,14 +14,33 @@ Up to 16 blocks at the log's end cannot be read throughout a start, and can be r
 
 ## Cause
 
-[K19's fix](K19-an-unreadable-end-of-the-log-is-overwritten.md) lets a start write over an unreadable end if the memo names no write of the volume there. Such commits can hold more than that. The last case is a later head of the dropped chain, which was left in place and vouches for commits beyond the new end.
+[K19's fix](K19-an-unreadable-end-of-the-log-is-overwritten.md) let a start write over an unreadable end if the memo names no write of the volume there. Such commits can hold more than that. The last case is a later head of the dropped chain, which was left in place and vouches for commits beyond the new end.
 
-## What was tried
+Its test had only the node's own sales there.
 
-Refusing every start whose next head is unreadable, as 0.1.0 did. Three of four stories then passed with all 64 seeds, and the fourth failed with 1 for 11. That one was not traced. It was not kept, since it brings back [N310](N310-bad-sectors-under-the-next-commit.md): two lasting bad sectors there would stop every start.
+## Fix
 
-Not tried: refusing only if more than the head is unreadable, or if the store has a replica; and zeroing every later head of a dropped chain.
+The memo no longer excuses an unreadable end. A start goes on only if the memo carries the very commits that lie there,
+and all after them was read. `attach` goes on only if it finds the last commit that the node saw durable.
+
+The same mistake was in three more places. A torn commit before the unreadable one, or any commit that was put back,
+made the start forget the error. And [T5's fix](T05-a-torn-sector-costs-the-older-block.md) dropped a commit with unreadable data
+although it held a snapshot, or a sale in the replica. That is now kept, and its block repaired.
+
+## What else was weighed
+
+A lasting bad sector after the log and a passing error over an answered snapshot give a start the same reads.
+To tell them apart, all that a node says would have to wait for a second commit, or for the memo. That is some thirty
+places, among them each step of a meeting and of a resync. Refusing only beside a replica would have left the snapshots
+and the decisions.
 
 ## Tests
 
-The stories `a-blind-start-drops-a-snapshot` and `a-blind-start-cuts-the-log-short`, with `known` lines. The second is long, so a change of timing may hide it.
+`a_start_drops_no_snapshot_that_it_cannot_read` and `a_start_drops_no_sale_of_the_peers_that_it_cannot_read` put the error at
+each place near the end in turn, so no timing can hide it. The stories `a-blind-start-drops-a-snapshot` and
+`a-blind-start-cuts-the-log-short` have lost their `known` lines.
+
+## Cost
+
+[N310](N310-bad-sectors-under-the-next-commit.md) is back: two lasting bad sectors there stop the start, as in 0.1.0.
+So does a power loss that leaves both blocks of a head unreadable, unless the memo carries that commit.

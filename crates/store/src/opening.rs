@@ -28,8 +28,8 @@ pub enum OpenError {
     CutShort,
     #[error(
         "cannot read the end of the store's log, which may hold acknowledged writes: {0}; nothing was \
-         changed, so check the disk and start again; if it lasts, keep these files for `twinvol export`, \
-         and start this node with an empty data directory to refill it"
+         changed, so check the disk and start again; if it lasts, keep these files for \
+         `twinvol export --salvage`, and start this node with an empty data directory to refill it"
     )]
     UnreadableEnd(DiskError),
     #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 16380 GiB")]

@@ -35,21 +35,34 @@ pub(super) fn has_all_answered(
     let Some(copy) = copy.filter(|it| it.is_last() && (is(Voucher::Memo) || has_commits)) else {
         return Ok(false);
     };
-    if store.doubts.has_named_commit {
+    if copy.durable_commit().is_some_and(|it| store.has_commit(it)) {
         return Ok(true);
     }
     let Found { history, progress, .. } = Found::in_store(&store.contents, store.volume_blocks())?;
     Ok((has_commits || !copy.is_older_than(&note)) && copy.is_within(&progress.tip, &history))
 }
 
-/// A start writes over the log's end, so it must know that no answered write lies there unread.
-pub(super) fn check_end(copy: Option<&Memo>, store: &Recovered) -> Result<(), OpenError> {
+/// A start writes over the log's end. The memo cannot say what lies there unread, since it knows nothing of
+/// snapshots, decisions or the replica. Only a running node can, by the last commit that it saw `durable`.
+pub(super) fn check_end(durable: Option<u64>, store: &Recovered) -> Result<(), OpenError> {
     match store.doubts.unreadable_end.clone() {
-        Some(error) if !has_all_answered(copy, store, false)? => {
+        Some(error) if !durable.is_some_and(|it| store.has_commit(it)) => {
             Err(OpenError::UnreadableEnd(error))
         }
         _ => Ok(()),
     }
+}
+
+/// Whether the commits that only `with` has hold no new version, and no write of the peer's replica.
+pub(super) fn differs_only_in_volume(
+    with: &Recovered,
+    without: &Recovered,
+) -> Result<bool, OpenError> {
+    let rest = |it: &Recovered| -> Result<_, OpenError> {
+        let replica = Found::in_store(&it.contents, it.volume_blocks())?.progress.replica;
+        Ok((it.contents.volume(), it.contents.versions(), replica.map(|it| it.tip)))
+    };
+    Ok(rest(with)? == rest(without)?)
 }
 
 impl Versions {

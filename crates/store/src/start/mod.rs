@@ -5,6 +5,7 @@
 //! |---|---|---|
 //! | One block of a frame | Made again from the parity, and reported | Made again |
 //! | More of a commit's frame | Refuse to open | A torn tail: dropped with all after it |
+//! | The same, but it cannot be read | (the same) | The owner must decide: see [`Doubts`] |
 //! | A commit's data | Found when read, and repaired | A torn tail, unless [`recover_through`] knows better |
 //! | The same, but it cannot be read | (the same) | Kept and reported, unless the owner knows better: see [`Doubts`] |
 //! | More of a checkpoint's, or both superblocks | Refuse to open | (never named until synced) |
@@ -20,6 +21,8 @@ pub(super) mod convert;
 pub(super) mod forge;
 pub(super) mod salvage;
 mod tail;
+
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -39,12 +42,11 @@ use crate::{OpenError, Tuning, offset_of, zeros};
 /// What the end of the log cannot show by itself, since a power loss may leave a sector unreadable.
 #[derive(Default)]
 pub struct Doubts {
-    /// The commit that the owner knows to be durable is among the last.
-    pub has_named_commit: bool,
     /// A commit was kept although its data cannot be read, and nothing shows that it was ever durable.
     /// [`recover_without_unreadable`] drops it.
     pub has_unreadable_data: bool,
-    /// This error hides whether there is one more commit. [`Recovered::start`] writes over that place.
+    /// This error hides whether there are more commits. [`Recovered::start`] writes over that place, so the
+    /// owner must know that none there was ever durable.
     pub unreadable_end: Option<DiskError>,
 }
 
@@ -69,6 +71,10 @@ pub struct Recovered {
     good_copy: u32,
     lacks_superblock: bool,
     end: Position,
+    /// The hashes of the last commits.
+    kept: Vec<u64>,
+    /// See [`tail::Tail::blank`].
+    blank: Range<u64>,
     mends: Vec<Mend>,
     /// The blocks of the commits that were put back, in the order in which they must reach the disk: a head
     /// vouches for the commits before it, and if the memo knows it to be durable, for its own data too.
@@ -115,6 +121,8 @@ fn recover_as(
         is_copied: false,
         is_checked: false,
         end: superblock.checkpoint.through,
+        kept: vec![superblock.checkpoint.through.hash],
+        blank: 0..0,
         checkpoints: Checkpoints::new(superblock),
         good_copy,
         lacks_superblock,
@@ -130,6 +138,11 @@ impl Recovered {
         self.contents.volume_blocks
     }
 
+    /// Whether the commit that [`Store::durable_commit`] named is among its last.
+    pub fn has_commit(&self, commit: u64) -> bool {
+        self.kept.contains(&commit)
+    }
+
     fn replay_tail(
         &mut self,
         disk: &mut dyn Disk,
@@ -141,20 +154,23 @@ impl Recovered {
         let named = tail.commits.iter().find(|it| Some(it.end.hash) == durable);
         let (durable_until, intact) =
             (named.map_or(0, |it| it.end.block), tail.commits.len() as u64);
-        self.doubts.has_named_commit = named.is_some() || durable == Some(self.end.hash);
-        self.doubts.unreadable_end = tail.unreadable_end;
+        (self.doubts.unreadable_end, self.blank) = (tail.unreadable_end, tail.blank);
         // What only the very last commit vouches for may be the last write that was answered.
         let before_last = tail.commits.iter().rev().nth(1).map_or(0, |it| it.commit.chain.synced);
         let reported_from = before_last.max(self.checkpoints.superblock.synced);
         for found in tail.commits {
             let (is_vouched_for, is_durable) =
                 (self.end.block < tail.synced, self.end.block < durable_until);
-            let is_in_doubt = !found.damaged.is_empty() && !is_vouched_for && !is_durable;
-            if is_in_doubt && (found.may_be_torn || drops_unreadable) {
-                self.doubts.unreadable_end = None;
-                break;
+            if !is_vouched_for && !is_durable {
+                let is_damaged = !found.damaged.is_empty();
+                if found.may_be_torn
+                    || (is_damaged && drops_unreadable)
+                    || found.has_false_zeros(disk)
+                {
+                    break;
+                }
+                self.doubts.has_unreadable_data |= is_damaged;
             }
-            self.doubts.has_unreadable_data |= is_in_doubt;
             if !is_vouched_for {
                 self.damaged.extend(Block::all(found.damaged));
             } else if self.end.block >= reported_from {
@@ -169,7 +185,10 @@ impl Recovered {
         self.mends.extend(tail.mends);
         self.torn_commits = intact + tail.strays - self.commits;
         let has_next_head = self.next_head().count() as u64 == HEAD_BLOCKS;
-        if self.end.block >= tail.synced && has_next_head { Ok(()) } else { Err(DAMAGED_LOG) }
+        if self.end.block >= tail.synced && has_next_head {
+            return Ok(());
+        }
+        Err(self.doubts.unreadable_end.take().map_or(DAMAGED_LOG, OpenError::UnreadableEnd))
     }
 
     fn take(&mut self, commit: &Commit, end: Position) -> Result<(), OpenError> {
@@ -177,6 +196,7 @@ impl Recovered {
         dump::replay(&mut self.contents, self.end.block, &dump::decode(&commit.changes)?)?;
         self.checkpoints.add(commit);
         self.end = end;
+        self.kept.push(end.hash);
         Ok(())
     }
 
@@ -204,6 +224,9 @@ impl Recovered {
                 (start..end.block).map_while(|it| self.contents.recent.zones.address(it));
             self.unwritten.extend(Vec::from_iter(addresses.zip(blocks)).into_iter().rev());
             self.put_back += 1;
+        }
+        // The memo may have had all that could not be read.
+        if self.blank.start <= self.end.block && self.end.block + HEAD_BLOCKS <= self.blank.end {
             self.doubts.unreadable_end = None;
         }
         Ok(())

@@ -15,7 +15,7 @@ use crate::io::retries::reread;
 use crate::log::dump::{self, DAMAGED_LOG};
 use crate::log::layout::{Commit, HEAD_BLOCKS, Head};
 use crate::opening::Mend;
-use crate::{BLOCK_BYTES, OpenError, checksum, zeros};
+use crate::{BLOCK_BYTES, OpenError, checksum, is_zero, zeros};
 
 /// 4 MiB, which is small enough for the daemon to reuse its buffers.
 const READ_BLOCKS: u64 = 1024;
@@ -36,6 +36,8 @@ pub(super) struct Tail {
     pub(super) mends: Vec<Mend>,
     /// This error has hidden whether another commit follows.
     pub(super) unreadable_end: Option<DiskError>,
+    /// The positions after all of those heads and bad sectors, as far as they were read.
+    pub(super) blank: Range<u64>,
 }
 
 pub(super) struct Found {
@@ -45,7 +47,18 @@ pub(super) struct Found {
     pub(super) damaged: Vec<(u32, Entry)>,
     /// A block that the disk cannot read says nothing of the commit. One with other data does.
     pub(super) may_be_torn: bool,
+    /// Its data that should be zeros, and was read as such.
+    zeros: Vec<Address>,
     pub(super) mends: Vec<Mend>,
+}
+
+impl Found {
+    /// A failing disk may give zeros for anything. So it is other bytes that count there, if they come twice.
+    pub(super) fn has_false_zeros(&self, disk: &mut dyn Disk) -> bool {
+        let mut has_other =
+            || gather_now(disk, self.zeros.clone()).iter().flatten().any(|it| !is_zero(it));
+        (0..2).all(|_| reread(&mut has_other, |&it| it))
+    }
 }
 
 struct Reader<'a> {
@@ -72,6 +85,7 @@ pub(super) fn read(
         synced: superblock.synced,
         mends: Vec::new(),
         unreadable_end: None,
+        blank: 0..0,
     };
     while let Some(found) = reader.commit(end)? {
         (end, tail.synced) = (found.end, tail.synced.max(found.commit.chain.synced));
@@ -79,6 +93,7 @@ pub(super) fn read(
     }
     // The parity would have made up for one block.
     tail.unreadable_end = reader.unreadable.values().nth(1).cloned();
+    tail.blank = end.block..reader.zones.end();
     let mut reads_any = false;
     // Any intact head can vouch, even one beyond a gap: that is how a gap is told from a tail.
     for position in end.block..reader.zones.end() {
@@ -91,9 +106,13 @@ pub(super) fn read(
         }
         reads_any |= found.is_ok();
         reader.unreadable.extend(found.clone().err().map(|error| (address, error)));
+        if reader.unreadable.contains_key(&address) {
+            tail.blank.start = position + 1;
+        }
         let head = found.ok().and_then(|it| Some(format::unframe::<Head>(store_id, &it)?.0));
         if let Some(head) = head.filter(|it| it.chain.start.block == position) {
             (tail.strays, tail.synced) = (tail.strays + 1, tail.synced.max(head.chain.synced));
+            tail.blank.start = position + 1;
         }
     }
     // A zone is used again with the bad sectors that it has gained, so they may lie where no commit is yet.
@@ -221,6 +240,7 @@ impl<'a> Reader<'a> {
 
         let decoded = dump::decode(&changes)?;
         let (mut damaged, mut may_be_torn, mut data) = (Vec::new(), false, data.into_iter());
+        let mut zeros = Vec::new();
         for (change, written) in decoded.iter().filter_map(|it| Some((it, it.written()?))) {
             let (address, found) = data.next().ok_or(DAMAGED_LOG)?;
             let is_right = |found: &Outcome| {
@@ -242,9 +262,12 @@ impl<'a> Reader<'a> {
                     },
                 ));
                 may_be_torn |= found.is_ok();
+            } else if matches!(change, Change::Put(..)) && found.is_ok_and(|it| is_zero(&it)) {
+                zeros.push(address);
             }
         }
         let commit = Commit { chain: head.chain, zones, changes, data: Vec::new() };
-        Ok(Some(Found { commit, end: Position { block: end, hash }, damaged, may_be_torn, mends }))
+        let end = Position { block: end, hash };
+        Ok(Some(Found { commit, end, damaged, may_be_torn, zeros, mends }))
     }
 }

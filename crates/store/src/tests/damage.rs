@@ -364,6 +364,41 @@ fn read_errors_that_pass_never_make_a_start_drop_a_commit() {
     }
 }
 
+/// Every third read gives zeros.
+struct Lying(Chaos, u32);
+
+impl Disk for Lying {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        self.0.length(file)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        self.1 += 1;
+        match op {
+            Op::Read { bytes, .. } if self.1.is_multiple_of(3) => Ok(vec![0; bytes].into()),
+            _ => self.0.run(op),
+        }
+    }
+}
+
+/// T117.
+#[test]
+fn false_zeros_do_not_pass_for_the_data_of_a_torn_commit() {
+    for is_torn in [false, true] {
+        let mut rig = Rig::new(BLOCKS, Tuning::default());
+        rig.write([(0, 1)]);
+        let volume = rig.store.contents().volume();
+        rig.store.write_to_slot(volume, 0, data(0), Mark::Alone);
+        rig.commit();
+        let last = rig.store.contents.recent.zones.address(rig.store.commits.end.block - 1);
+        if is_torn {
+            rig.disk.run(crate::io::write_durably(last.unwrap(), vec![data(9)])).unwrap();
+        }
+        let found = crate::recover(&mut Lying(rig.disk.clone(), 0)).unwrap().contents;
+        assert_eq!(value_in(&found, &mut rig.disk, volume, 0), Some(is_torn.into()));
+    }
+}
+
 #[test]
 fn a_repair_tells_two_versions_with_one_checksum_apart() {
     let mut seen = std::collections::BTreeMap::new();

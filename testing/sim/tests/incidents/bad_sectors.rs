@@ -1,7 +1,7 @@
 //! Sectors at the log's end that a start cannot read. A power loss may have torn them, or they may hold a sale.
 
-use twinvol_mirror::{Export, State};
-use twinvol_sim::Side::A;
+use twinvol_mirror::{Command, Export, State};
+use twinvol_sim::Side::{A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::millis;
@@ -79,6 +79,89 @@ fn a_start_does_not_write_over_a_sale_whose_head_it_cannot_read() {
         restart(&mut pair);
         assert_eq!(pair.read(A, 0), sale);
     }
+}
+
+/// A loses power just after `act`. Its start cannot read so many pages, at each place near the log's end in turn.
+/// The oracle knows what that disk must have.
+fn start_blind(pages: usize, act: impl Fn(&mut Pair)) {
+    for after in 1..24 {
+        let (mut pair, _) = alone(0, false);
+        act(&mut pair);
+        pair.lose_power(A);
+        let data = pair.last_logged_data(A).unwrap();
+        pair.fail_reads_in_log(A, data + after - 3, pages);
+        pair.start(A);
+        pair.fail_reads(A, false);
+        pair.start(A);
+        pair.run_for(millis(3000));
+    }
+}
+
+/// T116.
+#[test]
+fn a_start_drops_no_snapshot_that_it_cannot_read() {
+    for pages in [2, 12] {
+        let act = |pair: &mut Pair| _ = pair.command(A, Command::Snapshot("mon".into())).unwrap();
+        start_blind(pages, act);
+    }
+}
+
+/// T116.
+#[test]
+fn a_start_drops_no_sale_of_the_peers_that_it_cannot_read() {
+    let act = |pair: &mut Pair| {
+        pair.write(B, 1);
+        pair.heal_until(State::Diverged);
+        pair.run_for(millis(3000));
+        pair.write(B, 2);
+        pair.cut_link();
+    };
+    [1, 2, 12].into_iter().for_each(|pages| start_blind(pages, act));
+}
+
+/// T116. A running node knows its last commit, and so whether it lies there.
+#[test]
+fn attach_drops_no_sale_that_it_cannot_read() {
+    for is_under_sale in [false, true] {
+        let (mut pair, _) = alone(0, false);
+        let sale = pair.write(A, 0);
+        pair.fail_disk(A, Some(0));
+        pair.run_for(millis(3000));
+        pair.fail_disk(A, None);
+        let data = pair.last_logged_data(A).unwrap();
+        let head = if is_under_sale { data - 2 } else { data + 1 };
+        for page in head..head + 2 {
+            pair.flip_bit_in_log(A, page);
+            pair.tear_sector(A, page);
+        }
+        assert_eq!(pair.attach(A, false), !is_under_sale);
+        assert!(is_under_sale || pair.read(A, 0) == sale);
+    }
+}
+
+/// N310.
+#[test]
+#[should_panic(expected = "it does not start")]
+fn a_node_starts_although_two_sectors_after_its_log_are_bad() {
+    let (mut pair, _) = alone(0, false);
+    pair.write(A, 0);
+    pair.lose_power(A);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.fail_reads_in_log(A, data + 1, 2);
+    pair.start(A);
+    assert!(pair.node(A).is_some(), "it does not start");
+}
+
+#[test]
+fn a_commit_that_the_memo_carries_may_be_unreadable() {
+    let (mut pair, _) = alone(0, true);
+    pair.write(A, 1);
+    let sale = pair.write(A, 0);
+    pair.lose_power(A);
+    let data = pair.last_logged_data(A).unwrap();
+    (data - 2..=data).for_each(|page| pair.tear_sector(A, page));
+    restart(&mut pair);
+    assert_eq!(pair.read(A, 0), sale);
 }
 
 /// T81.
