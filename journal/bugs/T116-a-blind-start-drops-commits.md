@@ -37,8 +37,9 @@ and the decisions.
 ## Tests
 
 `a_start_drops_no_snapshot_that_it_cannot_read` and `a_start_drops_no_sale_of_the_peers_that_it_cannot_read` put the error at
-each place near the end in turn, so no timing can hide it. The stories `a-blind-start-drops-a-snapshot` and
-`a-blind-start-cuts-the-log-short` have lost their `known` lines.
+each place near the end in turn, so no timing can hide it. The story `a-blind-start-drops-a-snapshot` has lost its `known` line.
+A story of 140 steps showed the ruined log with few seeds, and [T151](T151-a-dropped-write-was-sent.md) with one.
+`a_blind_start_leaves_a_log_that_the_next_can_read` and that bug's test replace it.
 
 ## Cost
 

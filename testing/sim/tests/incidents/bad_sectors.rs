@@ -119,6 +119,46 @@ fn a_start_drops_no_sale_of_the_peers_that_it_cannot_read() {
     [1, 2, 12].into_iter().for_each(|pages| start_blind(pages, act));
 }
 
+/// T116. These zones are so short that the errors hide all which the last readable commit knows of.
+#[test]
+fn a_blind_start_leaves_a_log_that_the_next_can_read() {
+    for first in 0..100 {
+        let mut pair = Pair::level(0);
+        pair.split_writing(A, &[0], &[1]);
+        pair.heal_until(State::Diverged);
+        (0..4).for_each(|block| _ = pair.write(B, block));
+        pair.cut_link();
+        pair.lose_power(A);
+        pair.fail_reads_in_log(A, first, 14);
+        pair.start(A);
+        pair.fail_reads(A, false);
+        pair.power_cycle(A);
+        pair.heal_until(State::Diverged);
+    }
+}
+
+/// T151.
+#[test]
+#[should_panic(expected = "A is outdated, but nobody replaced a disk")]
+fn an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk() {
+    let mut setup = Setup::new(0, Layout::dense(8));
+    setup.config.store.paging = Default::default();
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &[0, 1], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.block_towards(A, true);
+    pair.begin_write(A, 0);
+    pair.run_for(millis(20));
+    pair.lose_power(A);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.fail_reads_in_log(A, data, 1);
+    pair.start(A);
+    pair.fail_reads(A, false);
+    pair.limit_resync(None);
+    pair.heal_and_settle();
+}
+
 /// T116. A running node knows its last commit, and so whether it lies there.
 #[test]
 fn attach_drops_no_sale_that_it_cannot_read() {

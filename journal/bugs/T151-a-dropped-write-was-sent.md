@@ -1,0 +1,27 @@
+# T151: A start drops an unreadable write that a resync had sent, and a false loss is reported
+
+Status: open
+Found by: one seed of the story of [T116](T116-a-blind-start-drops-commits.md), after that fix.
+
+## How it shows
+
+The source of a resync loses power within a write, which it has sent and not answered. Its start cannot read that
+write's data. At the meeting it counts as outdated, and a loss is reported. Its volume is kept as a copy.
+
+## Cause
+
+The start drops that commit as torn, for [T5](T05-a-torn-sector-costs-the-older-block.md). But such a write is sent only
+once it is durable, so the peer takes its absence for a restore.
+
+## What was weighed
+
+Keeping the commit if the memo says that it may have been sent. That save runs beside the commit, so a torn sector would
+again cost the older sale under it, which is worse. The meeting would have to learn that the start had guessed. That was not built.
+
+## Test
+
+`an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` is expected to fail.
+
+## Cost
+
+None.
