@@ -1,6 +1,6 @@
 # T141: A salvage around a ruined frame can lack every later sale
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the fixes.
 
 ## How it showed
@@ -10,18 +10,23 @@ had them. That of a disk which had never been filled replaced a good backup with
 
 ## Cause
 
-Versions are numbered by counting, so a lost branch shifts all later numbers, and `patch` skips what it cannot replay.
+Versions are numbered by counting, so a lost branch shifts all later numbers, and the salvage skipped what it could not replay.
+Its tests had one version, and no growth.
 
 ## Fix
 
-The warning is true now, and such an image replaces no file. Refusing an unfilled disk was tried: the ruined frame may be the one
-that called it filled, so sound salvages failed too. Inferring the lost record has not been tried.
-K20's salvage stays, since without it all those sales are out of reach.
+The later commits show what the frame must have held (`start/patching.rs`). It made as many versions as they name too early.
+The volume is the version that lone or mirrored writes go to, and it is as long as they reach.
+A lost visit of the sweep could make all later ones of its blocks unfit too. Those now replace what they overlap.
 
-## Test
+A disk counts as never filled if its last readable note says so, and no later commit writes or replaces its volume.
+Going by the notes before the ruined frame was tried first: that frame may be the one that called it filled.
 
-`the_lone_writes_after_a_ruined_commit_can_be_salvaged`. `core/a-salvage-drops-every-later-sale.py` is expected to fail.
+## Tests
+
+`a_salvage_has_every_write_after_the_ruined_frame` in the store. With real processes,
+`a_salvage_has_the_sales_after_a_ruined_snapshot_or_switch` and `a_disk_that_was_never_filled_gives_no_salvage`.
 
 ## Cost
 
-Such an export needs a new name.
+Such an export needs a new name. It still lacks what the frame itself did, which may be an import, a promotion or a growth.

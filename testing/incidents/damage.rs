@@ -1,11 +1,13 @@
 //! Disks that flip bits, fail or hang.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use twinvol_host::disk::Files;
 use twinvol_load::Content;
 use twinvol_rig::nbd::errno;
-use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, wait_until};
 
 use crate::failed_disk::{put_data_in, with_data_in};
 use crate::support::*;
@@ -259,6 +261,56 @@ fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
     record.assert_in_image(&image);
     let again = pair.a.run("export", &[text(&image), "--salvage", "--overwrite"]);
     assert_mentions(&again.refused(), "replaces no other");
+}
+
+/// Calls `check` with each head in a stopped node's log ruined in turn, and a salvage of it in `image`.
+fn salvage_around_each_head(node: &Node, image: &Path, mut check: impl FnMut(Output)) {
+    let path = data_dir(node).join("log");
+    let (log, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    let pairs = (0..).step_by(4096).zip(log.windows(8192).step_by(4096));
+    for (offset, head) in pairs.filter(|it| it.1.starts_with(b"TWNp")) {
+        file.write_all_at(&[7; 8192], offset).unwrap();
+        check(node.run("export", &[text(image), "--salvage"]));
+        file.write_all_at(head, offset).unwrap();
+        let _ = fs::remove_file(image);
+    }
+}
+
+/// T141. Each sale is made twice, so that no frame has the only one.
+#[test]
+fn a_salvage_has_the_sales_after_a_ruined_snapshot_or_switch() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    pair.a.run("snapshot", &["mon"]).ok();
+    pair.b.stop();
+    Record::written(&pair.a, [100]);
+    pair.b.start();
+    pair.wait_for("connected");
+    (0..2).for_each(|_| pair.a.client().write(0, &[1; 4096]).unwrap());
+    pair.b.stop();
+    pair.a.stop();
+    let image = pair.scratch().join("salvage.img");
+    salvage_around_each_head(&pair.b, &image, |outcome| {
+        outcome.ok();
+        let mut sale = [0; 4096];
+        File::open(&image).unwrap().read_exact_at(&mut sale, 0).unwrap();
+        assert!(sale == [1; 4096], "the image lacks the sale");
+    });
+}
+
+/// T141.
+#[test]
+fn a_disk_that_was_never_filled_gives_no_salvage() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    Record::written(&pair.a, 0..10);
+    pair.b.stop();
+    pair.a.stop();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    fs::create_dir(data_dir(&pair.b)).unwrap();
+    pair.b.start();
+    pair.b.stop();
+    salvage_around_each_head(&pair.b, &pair.scratch().join("salvage.img"), |outcome| {
+        assert_mentions(&outcome.refused(), "has yet to be filled");
+    });
 }
 
 #[test]

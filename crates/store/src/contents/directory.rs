@@ -229,13 +229,22 @@ impl Directory {
 
     /// Whether these sound segments follow each other, and cut through none that has pages.
     pub(super) fn can_take(&self, new: &[Segment]) -> bool {
-        let is_edge = |block: u32| {
-            let cut = (block < ALL_BLOCKS.end).then(|| self.segment_of(block));
-            cut.is_none_or(|it| it.blocks.start == block || it.keys.is_empty())
-        };
+        let is_edge = |block| self.across(block).is_none();
         new.is_sorted_by(|a, b| a.blocks.end == b.blocks.start)
             && new.first().is_some_and(|it| is_edge(it.blocks.start))
             && new.last().is_some_and(|it| is_edge(it.blocks.end))
+    }
+
+    /// The blocks of the segment with pages that has both this block and the one before it.
+    fn across(&self, block: u32) -> Option<Range<u32>> {
+        let cut = (block < ALL_BLOCKS.end).then(|| self.segment_of(block))?;
+        (cut.blocks.start != block && !cut.keys.is_empty()).then(|| cut.blocks.clone())
+    }
+
+    /// Empties that segment, and returns its blocks.
+    pub(crate) fn forget_across(&mut self, block: u32) -> Option<Range<u32>> {
+        let blocks = self.across(block)?;
+        Some(self.take(&[Segment { blocks, ..Segment::default() }]))
     }
 
     /// Returns the blocks that they cover.

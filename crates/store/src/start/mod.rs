@@ -19,6 +19,7 @@ mod check;
 pub(super) mod convert;
 #[cfg(feature = "synthetic")]
 pub(super) mod forge;
+mod patching;
 pub(super) mod salvage;
 mod tail;
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::patching::Patcher;
 use super::tail;
 use crate::contents::Contents;
 use crate::contents::zones::Zones;
@@ -15,15 +16,17 @@ use crate::entry::{Address, narrow};
 use crate::format::{self, Superblock};
 use crate::io::gather::gather_now;
 use crate::log::dump::{self, Piece};
-use crate::log::layout::{Head, cursor_at};
+use crate::log::layout::Head;
 use crate::opening::{read_checkpoint_from, read_superblock};
-use crate::{BLOCK_BYTES, OpenError};
+use crate::{BLOCK_BYTES, OpenError, Record};
 
 pub struct Salvaged {
     /// As of some commit before the first gap.
     pub intact: Contents,
     /// With every commit that can be read. Only its volume's data is of use.
     pub patched: Contents,
+    /// A commit after `intact` has written the volume, or shows that it was replaced.
+    pub has_new_volume: bool,
 }
 
 impl Salvaged {
@@ -32,22 +35,32 @@ impl Salvaged {
     }
 }
 
+/// Commits without a gap among them, each with its position.
+pub(super) type Chain = Vec<(u64, Bytes)>;
+
 /// Each by its position, with the block of the file in which it lies.
 type Heads = BTreeMap<u64, (u32, Head)>;
 
-/// Writes nothing.
-pub fn salvage(disk: &mut dyn Disk) -> Result<Salvaged, OpenError> {
+/// Writes nothing. The owner says of a record whether it shows that its commit `writes_volume`.
+pub fn salvage(
+    disk: &mut dyn Disk,
+    writes_volume: fn(&Record) -> bool,
+) -> Result<Salvaged, OpenError> {
     let (superblock, ..) = read_superblock(disk)?;
     if superblock.is_older() {
         return Err(OpenError::Version(superblock.version));
     }
     let (intact, pieces) = read_around_gaps(disk, &superblock)?;
-    let (mut commits, mut added) = (Vec::new(), BTreeMap::new());
-    for piece in pieces {
-        if let Piece::Commit { start, zones, changes } = piece {
-            commits.push((start, changes));
-            added.insert(start, zones);
+    let (mut chains, mut added) = (Vec::new(), BTreeMap::new());
+    for pieces in pieces {
+        let mut chain = Chain::new();
+        for piece in pieces {
+            if let Piece::Commit { start, zones, changes } = piece {
+                chain.push((start, changes));
+                added.insert(start, zones);
+            }
         }
+        chains.push(chain);
     }
     let heads = find_heads(disk, superblock.store_id)?;
     let count = disk.length(File::Log)? / crate::offset_of(intact.geometry().zone_blocks);
@@ -57,22 +70,21 @@ pub fn salvage(disk: &mut dyn Disk) -> Result<Salvaged, OpenError> {
     }
     let mut patched = intact.clone();
     find_zones(&mut patched.recent.zones, &heads, added);
-    commits.extend(tail_around_gaps(disk, &patched.recent.zones, &superblock, &heads));
-    commits.into_iter().for_each(|(start, changes)| patch(&mut patched, start, &changes));
-    Ok(Salvaged { intact, patched })
+    chains.extend(tail_around_gaps(disk, &patched.recent.zones, &superblock, &heads));
+    let mut patcher = Patcher::new(patched, writes_volume);
+    chains.iter().for_each(|chain| patcher.take(chain));
+    Ok(Salvaged { intact, has_new_volume: patcher.has_new_volume, patched: patcher.finish() })
 }
 
-/// The checkpoint up to its first gap, and its pieces after that.
+/// The checkpoint up to its first gap, and its pieces after each.
 fn read_around_gaps(
     disk: &mut dyn Disk,
     superblock: &Superblock,
-) -> Result<(Contents, Vec<Piece>), OpenError> {
-    let (mut contents, mut pieces, mut offset, mut has_gap) = (None, Vec::new(), 0, false);
+) -> Result<(Contents, Vec<Vec<Piece>>), OpenError> {
+    let (mut contents, mut pieces, mut offset) = (None, Vec::<Vec<Piece>>::new(), 0);
     loop {
         let load = |mut body: &[u8]| {
-            if !has_gap {
-                return dump::load(&mut contents, body);
-            }
+            let Some(pieces) = pieces.last_mut() else { return dump::load(&mut contents, body) };
             while let Ok((piece, rest)) = postcard::take_from_bytes(body) {
                 pieces.push(piece);
                 body = rest;
@@ -84,7 +96,10 @@ fn read_around_gaps(
             Err(error) if contents.is_none() || offset < superblock.checkpoint.dump_bytes => {
                 return Err(error);
             }
-            Err(_) => (offset, has_gap) = (offset + BLOCK_BYTES as u64, true),
+            Err(_) => {
+                offset += BLOCK_BYTES as u64;
+                pieces.push(Vec::new());
+            }
         }
     }
 }
@@ -150,27 +165,16 @@ fn tail_around_gaps(
     zones: &Zones,
     superblock: &Superblock,
     heads: &Heads,
-) -> Vec<(u64, Bytes)> {
+) -> Vec<Chain> {
     let synced = heads.values().map(|it| it.1.chain.synced).fold(superblock.synced, u64::max);
-    let (mut commits, mut from) = (Vec::new(), Some(superblock.checkpoint.through));
+    let (mut chains, mut from) = (Vec::new(), Some(superblock.checkpoint.through));
     while let Some(start) = from {
         let chain = tail::read_chain(disk, zones.clone(), superblock.store_id, start);
         let gap = chain.last().map_or(start, |it| it.end).block;
-        commits
-            .extend(chain.into_iter().map(|it| (it.commit.chain.start.block, it.commit.changes)));
+        let commits = chain.into_iter().map(|it| (it.commit.chain.start.block, it.commit.changes));
+        chains.push(commits.collect());
         let after = heads.range(gap..).find(|(at, _)| **at > gap && gap < synced);
         from = after.map(|(_, it)| it.1.chain.start);
     }
-    commits
-}
-
-/// Like [`dump::replay`], but it leaves out the changes that build on a gap.
-fn patch(contents: &mut Contents, start: u64, changes: &[u8]) {
-    let mut at = cursor_at(start.min(format::MAX_COUNT));
-    for change in dump::decode(changes).unwrap_or_default() {
-        match dump::can_replay(contents, &change, &at) {
-            true => contents.apply(&change, &mut at),
-            false => at.data += u64::from(change.written().is_some()),
-        }
-    }
+    chains
 }

@@ -6,7 +6,7 @@ use super::disk::Chaos;
 use super::rig::{Rig, data, value_in};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::entry::Address;
-use crate::{Contents, Mark, OpenError, Room, Tuning};
+use crate::{Contents, Mark, OpenError, Record, Room, Tuning};
 
 const BLOCKS: u32 = 70;
 
@@ -126,7 +126,7 @@ fn a_salvage_lacks_only_the_writes_of_a_frame_that_is_beyond_mending() {
             let mut disk = rig.disk.clone();
             disk.unreadable.extend(frame);
             assert!(crate::recover(&mut disk).is_err());
-            let lost = lost_in(&crate::salvage(&mut disk).unwrap().patched, &mut disk);
+            let lost = lost_in(&crate::salvage(&mut disk, |_| false).unwrap().patched, &mut disk);
             assert!(
                 lost.iter().all(|it| (first..first + EACH).contains(it)),
                 "{frame:?} costs {lost:?}"
@@ -145,7 +145,8 @@ fn a_salvage_of_a_swept_store_gives_no_block_anothers_data() {
                 let mut disk = rig.disk.clone();
                 disk.unreadable.extend([block, block + 1].map(|block| Address { file, block }));
                 if crate::recover(&mut disk).is_err()
-                    && let Ok(crate::Salvaged { patched, .. }) = crate::salvage(&mut disk)
+                    && let Ok(crate::Salvaged { patched, .. }) =
+                        crate::salvage(&mut disk, |_| false)
                 {
                     for block in 0..BLOCKS {
                         let value = value_in(&patched, &mut disk, patched.volume(), block);
@@ -157,6 +158,50 @@ fn a_salvage_of_a_swept_store_gives_no_block_anothers_data() {
         }
     }
     assert!(salvaged > 100, "{salvaged}");
+}
+
+/// T141. It has snapshots, switches, growth and sweeps, and each frame is ruined in turn.
+#[test]
+fn a_salvage_has_every_write_after_the_ruined_frame() {
+    let mut tuning = Tuning::tiny();
+    tuning.min_journal_bytes = 1 << 20;
+    let (mut rig, mut writes, mut salvaged) = (Rig::new(BLOCKS, tuning), Vec::new(), 0);
+    // Each with how many writes had been made when it was.
+    let mut frames = std::collections::BTreeMap::new();
+    for value in 1..400 {
+        let (volume, blocks) = (rig.store.contents().volume(), rig.store.contents.volume_blocks);
+        match rig.rng.u8(..24) {
+            0 => _ = rig.store.branch(volume),
+            1 => rig.store.grow(blocks + 8),
+            kind @ 2..4 => {
+                let new = rig.store.branch(volume);
+                rig.commit();
+                rig.store.log(Record::Switch(new));
+                (kind == 2).then(|| rig.store.log(Record::Drop(volume)));
+            }
+            _ => {}
+        }
+        writes.push((rig.rng.u32(..blocks), value));
+        rig.write(writes.last().copied());
+        let file = checkpoint_of(&rig).file();
+        for &block in rig.disk.image(file).blocks.keys() {
+            frames.entry((file, block)).or_insert(writes.len());
+        }
+    }
+    for (&(file, block), &before) in frames.iter().filter(|it| it.0.1 > 0) {
+        let mut disk = rig.disk.clone();
+        disk.unreadable.extend([block - 1, block].map(|block| Address { file, block }));
+        let Ok(crate::Salvaged { patched, .. }) = crate::salvage(&mut disk, |_| false) else {
+            continue;
+        };
+        let later = std::collections::BTreeMap::from_iter(writes[before..].iter().copied());
+        for (at, value) in later {
+            let found = value_in(&patched, &mut disk, patched.volume(), at);
+            assert_eq!(found, Some(value), "block {at}, after {before} writes");
+        }
+        salvaged += 1;
+    }
+    assert!(salvaged > 50, "{salvaged}");
 }
 
 #[test]

@@ -188,6 +188,9 @@ fn read_from_daemon(
     }
 }
 
+const UNFILLED: &str =
+    "this disk has yet to be filled, so no image was written; export on the other node";
+
 fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
     let lock = directory.lock_to_read(crate::give_way)?;
     let mut files = directory.open_store(&lock, false)?;
@@ -214,15 +217,14 @@ fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
         })?;
         Export::Copy(snapshot.copy_id()?)
     } else if is_salvaged {
-        // The damaged part may be all that shows whether this disk was ever filled.
+        ensure!(!store.is_empty(), UNFILLED);
         ensure!(
             !image.replaces_file(),
             "the store's log is damaged, so its image replaces no other; name a new file"
         );
         eprintln!(
-            "WARNING: a part of the store's log is damaged, so this image lacks the writes in that part, \
-             and may lack all later ones. Nothing shows which blocks are old, so check it before any use, \
-             and keep this node's files."
+            "WARNING: a part of the store's log is damaged, so this image lacks the writes in that part. \
+             Nothing shows which blocks are old, so check it before any use, and keep this node's files."
         );
         Export::Volume
     } else {
@@ -273,10 +275,7 @@ fn check_stopped(
             let part = copies.iter().find(|copy| copy.replica).map(|copy| {
                 format!(", or save what has arrived with --copy {} --salvage", copy.id)
             });
-            bail!(
-                "this disk has yet to be filled, so no image was written; export on the other node{}",
-                part.unwrap_or_default()
-            );
+            bail!("{UNFILLED}{}", part.unwrap_or_default());
         }
         None if store.has_loss(memo)? => Some(loss.as_str()),
         None if store.is_behind(memo)? => Some("this volume lacks acknowledged writes"),
