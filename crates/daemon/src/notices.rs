@@ -128,8 +128,8 @@ pub(super) fn describe(notice: &Notice) -> String {
              node wrote"
         ),
         Notice::ReplicaGivenUp { blocks: held } => format!(
-            "WARNING: gave up the replica to make room for this node's own writes; {} of the other \
-             node's are on its disk only again",
+            "WARNING: giving up the replica to make room for this node's own writes; up to {} of the \
+             other node's are on its disk only again",
             blocks(*held)
         ),
         Notice::ClientsClosed { connections } => format!(

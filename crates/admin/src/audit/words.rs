@@ -174,7 +174,7 @@ fn describe(act: &Act) -> String {
             format!("for lack of space, copy {copy} now keeps only its writer's own blocks here")
         }
         Act::ReplicaGivenUp { blocks: held } => format!(
-            "for lack of space, gave up the replica, with {} that the other node's disk has",
+            "for lack of space, began to give up the replica, with {} that the other node's disk has",
             blocks(*held)
         ),
         Act::Service { asker, step, reason } => {

@@ -92,9 +92,4 @@ impl Met {
     pub(crate) fn remade_by_peer(&self) -> Option<&[u64]> {
         self.hello.retries.remade.as_deref()
     }
-
-    /// Names the very files that hold the peer's store.
-    pub(crate) fn peers_files(&self) -> (u64, Option<u64>) {
-        (self.hello.identity.disk_id, self.hello.machine.moved_to)
-    }
 }

@@ -7,7 +7,7 @@ use super::copies::Copies;
 use super::decision::Decisions;
 use super::holding::Holding;
 use super::leaving::Leaving;
-use super::readable::{AlreadyRead, Readable};
+use super::readable::Readable;
 use super::recording::Recording;
 use super::snapshots::Snapshots;
 use super::state::Session;
@@ -133,13 +133,5 @@ impl Session {
     pub(super) fn has_left_replica(&self, versions: &mut Versions) -> bool {
         let is_due = versions.replica().is_some() && self.leads() && self.outbound.is_some();
         !is_due || versions.prepare_to_leave_replica().then(|| versions.leave_replica()).is_some()
-    }
-
-    pub(crate) fn inherit(&mut self, read: Option<AlreadyRead>) {
-        self.readable.inherit(read, &self.met);
-    }
-
-    pub(crate) fn bequeath(&mut self, versions: &Versions) -> Option<AlreadyRead> {
-        self.readable.bequeath(versions, &self.met)
     }
 }

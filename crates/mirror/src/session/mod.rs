@@ -35,5 +35,5 @@ mod surroundings;
 mod verify;
 
 pub use self::leaving::Leave;
-pub(crate) use self::readable::{AlreadyRead, MayDrop};
+pub(crate) use self::readable::MayDrop;
 pub(crate) use self::state::Session;

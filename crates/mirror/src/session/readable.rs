@@ -4,36 +4,23 @@
 
 use std::time::Duration;
 
-use twinvol_store::{Block, BlockSet, VersionId};
+use twinvol_store::{Block, BlockSet};
 
 use crate::api::{Asker, CommandId, Lane, LinkLoss, Refusal};
-use crate::meeting::Met;
 use crate::out::Out;
 use crate::reader::{Job, Reader, SessionJob};
 use crate::versions::Versions;
-use crate::wire::{DiskState, ReadableMessage, require};
+use crate::wire::{ReadableMessage, require};
 
 /// About so many blocks go into one question. A read takes whole chunks of it, until it has so many.
 const BLOCKS_ASKED: usize = 4096;
 const BLOCKS_READ: u64 = 256;
 /// So many go into the first question about a replica.
 const FIRST_ASKED: u64 = 256;
-/// What the peer has read may rot afterwards. So a reading that has stood still for this long in all starts afresh.
-const LONGEST_BREAK: Duration = Duration::from_secs(600);
-/// So much of each break does not count, or a long reading would never end on a flapping link.
-const FLAP: Duration = Duration::from_secs(5);
-
-/// How far the peer had come with the replica's blocks when the link was lost.
-pub(crate) struct AlreadyRead {
-    replica: VersionId,
-    peers_files: (u64, Option<u64>),
-    blocks: BlockSet,
-    answered_at: Duration,
-    breaks: Duration,
-}
 
 /// On the node whose disk is full.
 struct Asking {
+    /// Of the last answer, if there has been one.
     since: Duration,
     /// The block from which the volume has yet to be asked about.
     volume_from: Option<u32>,
@@ -42,9 +29,8 @@ struct Asking {
     /// It grows with each question, so that a short session gets an answer from a slow disk too.
     question_blocks: u64,
     unanswered: Option<BlockSet>,
+    /// And not yet dropped.
     read: BlockSet,
-    answered_at: Duration,
-    breaks: Duration,
     is_readable: bool,
     /// Each is an `empty`. Without any, a write wants the replica's room.
     commands: Vec<(CommandId, Option<Asker>)>,
@@ -59,7 +45,8 @@ struct Reading {
 
 /// The peer can read, durably, all that it was asked about.
 pub(crate) enum MayDrop {
-    Replica,
+    /// See [`Versions::give_up_replica`].
+    Replica(Option<BlockSet>),
     Both(Vec<(CommandId, Option<Asker>)>),
 }
 
@@ -67,8 +54,6 @@ pub(crate) enum MayDrop {
 pub(crate) struct Readable {
     asking: Option<Asking>,
     reading: Option<Reading>,
-    /// From earlier sessions, until a write wants the room again.
-    inherited: Option<AlreadyRead>,
     /// No write waits for another try before then.
     failed_until: Duration,
 }
@@ -76,6 +61,9 @@ pub(crate) struct Readable {
 impl Asking {
     /// Empty if there are none yet, and `None` at the end.
     fn next_blocks(&mut self, versions: &mut Versions) -> Option<BlockSet> {
+        if self.commands.is_empty() {
+            return versions.slice_of_replica(self.question_blocks);
+        }
         let volume = versions.volume();
         if let Some(from) = self.volume_from {
             let Some(slice) = versions.map().slice(volume, from, BLOCKS_ASKED) else {
@@ -96,7 +84,6 @@ impl Asking {
             let more = u32::try_from(self.question_blocks - blocks.len()).expect("it is capped");
             blocks.union_with(&self.left.take_first(more));
         }
-        self.question_blocks = (2 * self.question_blocks).min(BLOCKS_ASKED as u64);
         (!blocks.is_empty()).then_some(blocks)
     }
 }
@@ -111,47 +98,20 @@ impl Readable {
             question_blocks: FIRST_ASKED,
             unanswered: None,
             read: BlockSet::new(),
-            answered_at: out.now,
-            breaks: Duration::ZERO,
             is_readable: true,
             commands: Vec::new(),
         })
     }
 
-    pub(crate) fn ask_about_replica(&mut self, versions: &Versions, out: &mut Out) {
-        let inherited = self.inherited.take().filter(|it| {
-            versions.replica() == Some(it.replica)
-                && out.now + it.breaks < it.answered_at + LONGEST_BREAK
-        });
-        let (now, asking) = (out.now, self.ask(out));
-        if let Some(it) = inherited {
-            let counted = now.saturating_sub(it.answered_at + FLAP);
-            (asking.answered_at, asking.breaks) = (it.answered_at + counted, it.breaks + counted);
-            asking.read = it.blocks;
+    /// For one slice, and for more while the replica owes room.
+    pub(crate) fn ask_about_replica(&mut self, out: &mut Out) {
+        if out.now >= self.failed_until {
+            self.ask(out);
         }
-    }
-
-    /// It says nothing of other files, or of a disk that has been out since.
-    pub(super) fn inherit(&mut self, read: Option<AlreadyRead>, met: &Met) {
-        self.inherited = read
-            .filter(|it| it.peers_files == met.peers_files() && met.theirs.disk != DiskState::Out);
-    }
-
-    pub(super) fn bequeath(&mut self, versions: &Versions, met: &Met) -> Option<AlreadyRead> {
-        let replica = versions.replica()?;
-        let Some(asking) = &mut self.asking else { return self.inherited.take() };
-        asking.is_readable.then(|| AlreadyRead {
-            replica,
-            peers_files: met.peers_files(),
-            blocks: std::mem::take(&mut asking.read),
-            answered_at: asking.answered_at,
-            breaks: asking.breaks,
-        })
     }
 
     /// A command that finds another waiting shares its outcome.
     pub(crate) fn ask_about_both(&mut self, out: &mut Out, id: CommandId, asker: Option<Asker>) {
-        self.inherited = None;
         let asking = self.ask(out);
         if asking.commands.is_empty() {
             asking.volume_from = Some(0);
@@ -168,9 +128,9 @@ impl Readable {
                 .is_none_or(|it| now < it.since + versions.config().periods().search())
     }
 
-    /// The peer's pulse has holes, and will show when those are mended. More may have rotted beside them.
+    /// The peer's pulse has holes, and will show when those are mended.
     pub(super) fn peer_has_holes(&mut self) {
-        (self.failed_until, self.inherited) = (Duration::ZERO, None);
+        self.failed_until = Duration::ZERO;
     }
 
     pub(super) fn receive(
@@ -188,10 +148,16 @@ impl Readable {
                 let asking = self.asking.as_mut().ok_or(LinkLoss::BadMessage)?;
                 let blocks = asking.unanswered.take().ok_or(LinkLoss::BadMessage)?;
                 asking.read.union_with(&blocks);
-                (asking.answered_at, asking.is_readable) = (now, is_readable);
+                (asking.since, asking.is_readable) = (now, is_readable);
+                asking.question_blocks = (2 * asking.question_blocks).min(BLOCKS_ASKED as u64);
             }
         }
         Ok(())
+    }
+
+    /// What the peer has read could not be dropped.
+    pub(crate) fn stop_asking(&mut self) {
+        self.asking = None;
     }
 
     /// Asks the next question, if there is one.
@@ -201,6 +167,17 @@ impl Readable {
         out: &mut Out,
     ) -> Option<MayDrop> {
         let asking = self.asking.as_mut().filter(|it| it.unanswered.is_none())?;
+        if asking.commands.is_empty() && asking.is_readable {
+            if !asking.read.is_empty() {
+                out.goes_on = true;
+                return Some(MayDrop::Replica(Some(std::mem::take(&mut asking.read))));
+            }
+            let has_dropped = asking.question_blocks > FIRST_ASKED;
+            if has_dropped && !versions.replica_owes_room() {
+                self.asking = None;
+                return None;
+            }
+        }
         if let Some(blocks) = asking.next_blocks(versions).filter(|_| asking.is_readable) {
             asking.unanswered = (!blocks.is_empty()).then(|| blocks.clone());
             match asking.unanswered.is_some() {
@@ -215,7 +192,7 @@ impl Readable {
             commands.into_iter().for_each(|(id, _)| out.answer(id, Err(Refusal::PeerHasHoles)));
             return None;
         }
-        Some(if commands.is_empty() { MayDrop::Replica } else { MayDrop::Both(commands) })
+        Some(if commands.is_empty() { MayDrop::Replica(None) } else { MayDrop::Both(commands) })
     }
 
     pub(super) fn poll_reading(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{BlockSet, VersionId};
+use twinvol_store::{BLOCK_BYTES, BlockSet, VersionId};
 
 use crate::api::CopyId;
 
@@ -29,6 +29,7 @@ pub(super) struct Space {
     /// The peer is linked, and reads each slice of a copy before this node gives that up.
     pub(super) keeper_can_be_asked: bool,
     pub(super) offer: Option<Offer>,
+    pub(super) yielding: Option<Yielding>,
     /// A full disk says "no" only now and then, and the map has to be asked again in each turn.
     pub(super) awaits_map: Option<Remedy>,
 }
@@ -57,9 +58,24 @@ pub(super) struct Offer {
     pub(super) is_sent: bool,
 }
 
+/// A replica whose room a write has needed, until it is fed again.
+pub(super) struct Yielding {
+    pub(super) replica: VersionId,
+    /// Where it may hold room: first outside the peer's own writes, and then anywhere.
+    pub(super) unvisited: [BlockSet; 2],
+    /// Its room comes back only as the sweep passes, so what is free does not show when enough has gone.
+    pub(super) owed_blocks: i64,
+    pub(super) is_announced: bool,
+}
+
 impl Space {
     pub(super) fn overwritten(&mut self, blocks: Range<u32>) {
         self.frozen.values_mut().flatten().for_each(|it| it.insert_range(blocks.clone()));
         self.shrinking.values_mut().for_each(|it| it.overwritten.insert_range(blocks.clone()));
+        if let Some(it) = &mut self.yielding {
+            it.unvisited.iter_mut().for_each(|it| it.insert_range(blocks.clone()));
+            let reserve = (self.reserve_bytes / BLOCK_BYTES as u64).cast_signed();
+            it.owed_blocks = reserve.min(it.owed_blocks + i64::from(blocks.end - blocks.start));
+        }
     }
 }

@@ -404,9 +404,8 @@ fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
     });
 }
 
-/// Open: K37.
+/// K37.
 #[test]
-#[should_panic = "NoSpace"]
 fn no_sale_fails_while_a_large_replica_is_read() {
     let mut pair = beside_a_replica_that_is_slow_to_read();
     pair.set_disk_latency(A, millis(900));
