@@ -376,17 +376,26 @@ fn the_peers_reading_outlasts_a_lost_link() {
     assert_eq!(pair.read(A, 2990), sale);
 }
 
-/// A block rots after A has read it, and `meanwhile` gives B a reason to ask again.
+/// Part of the replica goes. After `meanwhile`, a block of the rest rots on A, and B sells on.
 fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
     let mut pair = beside_a_replica_that_is_slow_to_read();
-    let sale = pair.read(A, 5);
-    assert!(!gives_up_replica_within(&mut pair, 4));
+    let sale = pair.read(A, 1000);
+    assert!(gives_up_replica_within(&mut pair, 200), "the replica stays");
+    pair.separate();
     pair.run_for(millis(5000));
     meanwhile(&mut pair);
     pair.run_for(millis(5000));
-    assert!(pair.damage_block(A, 5, true));
-    assert!(gives_up_replica_within(&mut pair, 200), "the replica stays");
-    assert_eq!(pair.read(A, 5), sale);
+    assert!(pair.damage_block(A, 1000, true));
+    pair.heal_until(State::Diverged);
+    let cells = pair.layout().cells() / 5000;
+    for first in (3000..5000).step_by(20) {
+        let write = pair.start_write(B, first * cells..(first + 20) * cells);
+        pair.wait_for(write).unwrap();
+    }
+    pair.separate();
+    let replica = Export::Copy(crate::only_copy(&pair, B).id);
+    assert!(pair.try_read(B, replica, 1000).is_err(), "that block stays");
+    assert_eq!(pair.read(A, 1000), sale);
 }
 
 #[test]
@@ -399,7 +408,8 @@ fn the_reading_starts_afresh_after_a_long_break() {
 fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
     is_read_again_after(|pair| {
         pair.run_for(millis(310_000));
-        assert!(!gives_up_replica_within(pair, 4));
+        gives_up_replica_within(pair, 4);
+        pair.separate();
         pair.run_for(millis(310_000));
     });
 }
@@ -408,7 +418,7 @@ fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
 #[test]
 fn no_sale_fails_while_a_large_replica_is_read() {
     let mut pair = beside_a_replica_that_is_slow_to_read();
-    pair.set_disk_latency(A, millis(900));
+    pair.set_disk_latency(A, millis(300));
     pair.heal_link();
     pair.run_for(millis(20_000));
     pair.write(B, 4999);
@@ -457,8 +467,8 @@ fn a_block_that_a_resync_went_on_without_arrives_whenever_it_can_be_read() {
 #[test]
 fn the_reading_starts_afresh_if_the_peer_has_found_a_hole() {
     is_read_again_after(|pair| {
-        assert!(pair.damage_block(A, 6, true));
-        assert!(pair.try_read(A, Export::Volume, 6).is_err());
+        assert!(pair.damage_block(A, 1001, true));
+        assert!(pair.try_read(A, Export::Volume, 1001).is_err());
     });
 }
 

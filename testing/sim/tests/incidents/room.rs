@@ -416,16 +416,34 @@ fn a_copy_outlasts_a_full_disk_and_a_dead_one() {
     assert_eq!(only_copy(&pair, B).unreadable_blocks, 0, "the copy has holes");
 }
 
-/// Open: what is left of K18.
+/// K18. B has overwritten 300 old blocks, which go before any of A's sales.
 #[test]
-#[should_panic = "all of the replica has gone"]
 fn one_sale_costs_a_full_disk_only_a_part_of_its_replica() {
-    let mut pair = full_beside_a_replica(B);
-    assert!((101..400).any(|block| {
+    let setup = Setup { reserve_blocks: Some(100), ..Setup::new(1, Layout::dense(2000)) };
+    let mut pair = Pair::level_with(setup);
+    (1000..1300).for_each(|block| _ = pair.write(A, block));
+    pair.split_writing(A, &Vec::from_iter(0..300), &Vec::from_iter(1000..1300));
+    heal_until_both_versions_are_whole(&mut pair);
+    let sales = Vec::from_iter((0..300).map(|block| pair.read(A, block)));
+    pair.limit_disk(B, Some(0));
+    pair.run_for(millis(1500));
+    let mut blocks = 1300..2000;
+    assert!(blocks.any(|block| {
         pair.write(B, block);
         noticed(&mut pair, is_given_up)
     }));
+    pair.run_for(millis(3000));
     assert!(copies(&pair, B).iter().any(|it| it.replica), "all of the replica has gone");
+
+    // There is room for a cut, and what is left outlasts the other disk.
+    pair.separate();
+    blocks.take(100).for_each(|block| _ = pair.write(B, block));
+    pair.power_cycle(B);
+    pair.empty_disk(A);
+    pair.heal_and_settle();
+    let copy = only_copy(&pair, A);
+    assert!(copy.partial && !pair.status(A).losses.is_empty());
+    assert_eq!(Vec::from_iter((0..300).map(|block| pair.read_copy(A, copy.id, block))), sales);
 }
 
 /// T134.
