@@ -9,23 +9,29 @@ A full disk drops its replica once the peer has read those blocks on its own dis
 
 ## Cause
 
-Only each break had a limit. And the reading begins only when a sale has found no room.
+The replica went as a whole, however little room a sale needed. So all of it had to be read first, and the start of that reading was old by its end.
 
 ## Fix
 
-The breaks may take ten minutes in all, not counting the first 5 s of each. For K37, a reading ahead of the need was built, [lost a sale](T130-a-replica-goes-on-an-old-reading.md), and was taken out.
+It goes a slice at a time, each as soon as the peer has read it, and is then missing like a block that never arrived. No reading is carried over a break any more. Old blocks that this node has overwritten go first, and the peer's sales last.
+Nothing can go in a cut, so enough goes to keep the `reserve` free. With real processes and a replica of 800 MiB, each 50 MiB of sales cost 50 MiB of it, and the slowest write took 1 s.
+
+| Tried before | How it failed |
+|---|---|
+| Limit the breaks to ten minutes in all | A block could still rot in those |
+| Read ahead of the need | It [lost a sale](T130-a-replica-goes-on-an-old-reading.md) |
 
 ## What is left
 
-K18: the disk is full, a sale waits, and the peer has just read everything. In one run its disk stays sound, and in the other a block rots a moment later. To keep the replica stops the sales in the first, and to drop it loses the block in the second. That is [K10](K10-a-copy-is-lost-unreported.md)'s choice.
+The disk is full, a sale waits, and the peer has just read a slice. In one run its disk stays sound, and in the other a block of that slice rots a moment later. To keep the slice stops the sales in the first, and to drop it loses the block in the second. Both nodes count those blocks as on one disk, like the sales of a cut.
 
-K37: the sale comes before that reading. In one run the peer's blocks are sound, and in the other one has rotted since it was last read. To sell at once loses it in the second.
-Both hold only for each block, as an independent review pointed out. A node could drop just the slice that a sale needs, freshly read. It was not built, since a replica with holes no longer saves the peer's version.
+A write still fails if the peer takes over 2 s to meet, or to read one slice, which begins at 1 MiB.
 
 ## Tests
 
-`the_reading_starts_afresh_after_breaks_that_are_long_together` loses a sale without the fix. `no_sale_fails_while_a_large_replica_is_read` is expected to fail.
+These fail without the fix: `one_sale_costs_a_full_disk_only_a_part`, `no_sale_fails_while_a_large_replica_is_read` and the four `the_reading_starts_afresh_*`.
+All six were changed. The first two could never have passed, with a replica of one slice, and a peer's disk so slow that it counts as hung. The others demanded that nothing goes early.
 
 ## Cost
 
-A reading with long breaks starts again, and sales fail for that much longer.
+A later cut has only the `reserve` for its sales, where it had all of the replica's room. If the peer's disk dies, the rest is listed as a partial copy.

@@ -13,6 +13,8 @@ The peer reads the replica's blocks on its own disk before the replica goes. How
 
 ## Fix
 
+[K18](K18-a-replica-is-given-up.md)'s fix has since replaced this one.
+
 The full node remembers which blocks the peer has answered for (`AlreadyRead`), and the next write that needs the room asks only about the rest. It is a set and not a position, because either version may be written between two sessions.
 The first question of a session has 256 blocks, and each has twice as many up to 4,096, so that a short session gets an answer from a slow disk.
 

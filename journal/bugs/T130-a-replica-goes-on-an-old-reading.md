@@ -21,4 +21,4 @@ It was taken out, and is in `experiments/reading-ahead.patch`. Reading again at 
 
 ## Cost
 
-K37 is back.
+K37 was back, until the replica came to go in slices.

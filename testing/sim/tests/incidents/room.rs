@@ -416,6 +416,16 @@ fn a_copy_outlasts_a_full_disk_and_a_dead_one() {
     assert_eq!(only_copy(&pair, B).unreadable_blocks, 0, "the copy has holes");
 }
 
+/// Open: what is left of K18.
+#[test]
+#[should_panic = "neither node has it"]
+fn a_block_outlasts_rot_after_a_full_disk_has_given_it_up() {
+    let mut pair = full_beside_a_replica(B);
+    sell_out(&mut pair, B);
+    pair.until(|world| world.damage_block(A, 5, true));
+    assert!(pair.try_read(A, Export::Volume, 5).is_ok(), "neither node has it");
+}
+
 /// K18. B has overwritten 300 old blocks, which go before any of A's sales.
 #[test]
 fn one_sale_costs_a_full_disk_only_a_part_of_its_replica() {
