@@ -157,3 +157,21 @@ fn a_pair_that_is_half_upgraded_from_the_last_release_mirrors_backs_up_and_can_g
     a.run("verify", &[]).ok();
     a.run("import", &[&file("mon.img"), "--yes"]).ok();
 }
+
+/// Open bugs T2 and T17.
+#[test]
+#[should_panic = "it has imported"]
+fn a_half_upgraded_pair_imports_nothing_even_before_the_nodes_have_met() {
+    let earlier = std::env::var("EARLIER_RELEASE").expect("`make test-rolling` says where it is");
+    let pair =
+        Pair::builder(&earlier).size_bytes(16 << 20).config("machine_budget = 'off'").start();
+    let mut till = pair.a.client();
+    till.write(0, &[1]).unwrap();
+    till.disconnect().unwrap();
+    pair.a.stop();
+    let b = restarted_as(&pair.b, env!("CARGO_BIN_EXE_twinvol").into());
+    let image = pair.scratch().join("image");
+    fs::write(&image, vec![2; 16 << 20]).unwrap();
+    let import = b.run("import", &[&image.display().to_string(), "--yes"]);
+    assert!(!import.succeeded(), "it has imported");
+}

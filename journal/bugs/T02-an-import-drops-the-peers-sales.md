@@ -18,3 +18,7 @@ Across an import whose copy is not whole here, a volume or replica becomes a cop
 ## Tests
 
 `the_peer_keeps_each_sale_that_it_has_until_it_has_the_copy_that_an_import_left`.
+
+## What is left
+
+A node that has not met its peer since its start does not know that peer's release. Two fixes were weighed, and neither was built. To refuse every such import would stop a depot from restoring a backup beside a dead peer. To refuse the later meeting would leave all new sales on one disk until the upgrade.

@@ -230,6 +230,20 @@ fn a_stopped_standby_gives_no_backup_while_the_seller_is_down_too() {
     assert!(!export.succeeded(), "the backup lacks sales");
 }
 
+/// Open bug T55.
+#[test]
+#[should_panic(expected = "the backup lacks sales")]
+fn a_stopped_standby_gives_no_backup_behind_a_firewall_that_rejects() {
+    let pair = depot().cuttable().start();
+    pair.b.stop();
+    Record::written(&pair.a, 0..10);
+    let rules = "table inet wall { chain input { type filter hook input priority 0; \
+                 tcp dport 7788 reject with tcp reset; }; }";
+    twinvol_rig::run(pair.a.command("nft").arg(rules)).ok();
+    let export = pair.b.run("export", &[text(&pair.scratch().join("cold.img"))]);
+    assert!(!export.succeeded(), "the backup lacks sales");
+}
+
 #[test]
 fn an_export_is_refused_unless_its_node_knows_that_it_is_current() {
     let pair = depot().cuttable().start();
