@@ -27,9 +27,7 @@ From reading the core:
 
 - Fences go by the process id, so a forked worker may get back in.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
-- Seed 9201269 `--swarm` had a lesser failure, which nobody has traced.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.
-- With `--holds`, seed 17000778001137 closes a connection without need, and 17000778000242 fails a request. Neither was traced.
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
 - After `hold --take`, a kernel client's writes in flight once hung until `nbd-client -d`.
 - A repair is not read back.

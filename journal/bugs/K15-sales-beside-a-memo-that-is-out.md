@@ -18,3 +18,7 @@ The only way out is to refuse that sale, which promise 2 forbids: a system disk 
 ## Test
 
 `a_memo_that_fails_holds_up_no_sale_to_a_working_disk_and_raises_an_alarm`. `a_rollback_is_found_although_the_memos_disk_was_out` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

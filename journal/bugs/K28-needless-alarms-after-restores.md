@@ -8,7 +8,7 @@ Found by: a review of 0.2.0's own records. [N74](N74-needless-refusals.md) has b
 A follower whose watermark had been given up watched all of the leader's volume. That included the leader's form of a write which the follower had made again alone, so the leader counted it as written.
 The follower knows which generation it has made again, and now leaves those writes out of the watch.
 
-`a-false-divergence-after-an-accept` failed with 54 of its 64 seeds, and now fails with none. It costs nothing.
+`a-false-divergence-after-an-accept` failed with 54 of its 64 seeds, and now fails with none.
 
 ## After two restores: open
 
@@ -18,3 +18,7 @@ The pair has become level with the leader's form of a write, and then a backup w
 ## K31: no bug
 
 An old memo beside an empty disk is reported, since the peer knows that this machine has had more. A failed disk had never been tried. It gives the same possible loss with no change to the code: `so_it_is_beside_a_failed_disk`.
+
+## Cost
+
+None is known.

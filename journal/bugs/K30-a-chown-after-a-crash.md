@@ -23,8 +23,14 @@ This is no limit of two nodes. The runs would differ if a sale changed something
 | An idle node leaves the proof of a clean stop | The next sale waits for two syncs of directories, and a busy node gains nothing |
 | Record owner and mode, and excuse a change of those | A restore is often followed by a `chown` |
 
+The first was timed by itself, on a busy virtual disk with ext4, in three alternating runs of 300 saves. A stamp that is written in place took a median of 0.12 to 0.29 ms. One with a new inode took 1.1 to 3.2 ms, and needs free space.
+
 The first two would also stop telling that only some of the data files were restored (G62).
 
 ## Test
 
 `a_chmod_after_a_crash_is_no_restore` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

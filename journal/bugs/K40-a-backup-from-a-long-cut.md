@@ -12,7 +12,12 @@ A node makes a sale in a cut, and is backed up.
 
 Then the backup is put back. In the first run it may be overwritten. In the second it has the only instance of a sale. A record that told the two apart for every backup would grow with every write, as [R9](R09-reused-write-numbers.md) shows. The edge of 4,096 writes is this design's.
 In both runs the node has acknowledged writes that its volume lacks, so it must not serve that volume.
-But this is no limit, as an independent review showed: keeping the backup as a copy, and serving the peer's volume, suits both runs. G43 and G44 promise an operator that decision. No fix was tried.
+But this is no limit, as an independent review showed: keeping the backup as a copy, and serving the peer's volume, suits both runs. G43 and G44 promise an operator that decision.
+
+`experiments/an-old-disk-loses-by-itself.patch` resolves for the current node whenever the other is outdated. The old disk then switches and makes its copy, but the simulator stops there, since acknowledged writes leave a volume on nobody's order. G44's own test, `a_backup_from_beyond_the_history_is_left_to_an_operator`, fails in that way too.
+No narrower rule helps, since G44 covers the second run, and the two look alike. So that fix needs a weaker promise.
+
+The outdated node could instead serve through its peer while the pair stays diverged. That breaks no promise, but a diverged peer takes no such writes, so it needs a new protocol. It was not built.
 
 ## A machine that was rolled back, and then sold in a cut
 

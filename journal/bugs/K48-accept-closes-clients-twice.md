@@ -18,6 +18,7 @@ The read of the copy now fails like that of any block which has not arrived.
 ## Tests
 
 Nine stories have lost their `known` line, among them `a-guest-is-closed-twice-after-a-failed-disk`, `a-disk-breaks-after-an-accept` and `a-copy-is-not-found-after-a-restore`. Each failed with 2 to 62 of its 64 seeds, and now fails with none.
+Seed 17000778001137 `--holds` had the same steps. Its story, `an-accept-after-a-disk-is-attached-again`, failed with 21 seeds before the last part of the fix.
 
 ## Cost
 

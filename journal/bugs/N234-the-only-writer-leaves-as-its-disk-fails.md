@@ -7,6 +7,8 @@ Found by: 7 of 22,000 fresh schedules with [the short patience](../impatience.md
 
 A request fails with EIO or ENOSPC, although the peer was in reach. Nothing is lost.
 
+Seed 17000778000242 `--holds` once showed the same.
+
 ## Cause
 
 A write that has been made alone fails with its disk, since it may or may not be on it. There are two ways to get there.
