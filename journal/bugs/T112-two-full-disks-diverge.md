@@ -1,6 +1,6 @@
 # T112: Two full disks diverge over unanswered writes
 
-Status: open
+Status: fixed
 Found by: fresh schedules, as seed 8001201420243 `--lasting`.
 
 ## How it shows
@@ -9,12 +9,17 @@ Both disks are full, both nodes have writes in flight, and the link is cut for a
 
 ## Cause
 
-As far as the trace shows, the node had begun to make two of those writes alone before its disk refused them, and they count as its own once the disk takes them. The oracle objects only to the closing, since it lets an unanswered write count on either side.
+The other node had begun a replica, whose history named those writes in flight. It gave that up for room, and from then on watched for all of its writes, as if they had been acknowledged. A node that hears its writes missed takes itself for a backup, and counts them as written.
+The first guess, that they had been made alone, was wrong. The oracle objects only to the closing, since it lets an unanswered write count on either side.
 
 ## Fix
 
-None has been tried. Like K43, it seems to need a node to disown a generation that its disk may hold.
+A replica leaves no watch if all that it adds to the volume was found in flight.
 
 ## Test
 
-The story `two-full-disks-diverge-over-unanswered-writes`, with a `known` line. It shows this with 2 of its 64 seeds.
+The story `two-full-disks-diverge-over-unanswered-writes`. Without the fix, 5 of its 64 seeds diverge and 2 fail. With it, none does.
+
+## Cost
+
+None.

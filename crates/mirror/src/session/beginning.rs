@@ -117,6 +117,7 @@ impl Session {
             disk_proof: Default::default(),
             is_impatient: false,
             is_resting: false,
+            leader_is_full: false,
             our_pulse: None,
             peers_pulse: None,
             total_blocks: 0,

@@ -6,6 +6,7 @@
 use twinvol_history::Tip;
 use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Set, SetOp};
 
+use super::progress::{Finding, Replica};
 use super::space::Yielding;
 use super::state::Versions;
 use crate::api::{Act, Notice};
@@ -56,6 +57,16 @@ impl Versions {
         slice
     }
 
+    /// But not if they were all found in flight. The peer would take them for acknowledged once they are missed.
+    fn watch_replicas_writes(&mut self, blocks: u64) {
+        let Replica { tip, doubt, .. } = self.progress.replica.clone().expect("the caller saw it");
+        let in_flight = doubt.iter().filter(|it| it.finding != Finding::None);
+        if self.first_beyond(&tip, self.tip(), in_flight).is_some() {
+            self.memo_mut().hear_peers_watermark(&tip, blocks);
+            self.save_memo();
+        }
+    }
+
     /// The peer has just read these blocks, and knows that this disk takes none of its writes.
     /// Without any, the replica holds no more data, and ends.
     pub(crate) fn give_up_replica(&mut self, peers_tip: &Tip, slice: Option<BlockSet>) {
@@ -63,10 +74,8 @@ impl Versions {
         let mut it = self.take_yielding().expect("it was just seen");
         let version = it.replica;
         if !std::mem::replace(&mut it.is_announced, true) {
-            let tip = self.replica_tip().expect("it was just seen").clone();
             let blocks = self.set(Set::Changed(version)).len();
-            self.memo_mut().hear_peers_watermark(&tip, blocks);
-            self.save_memo();
+            self.watch_replicas_writes(blocks);
             self.audit(Act::ReplicaGivenUp { blocks });
             self.notices.push(Notice::ReplicaGivenUp { blocks });
         }

@@ -748,6 +748,30 @@ fn a_trim_on_the_peer_makes_room_on_a_disk_that_is_too_full_to_mirror() {
     assert_eq!(pair.status(A).state, State::Connected, "it stays full");
 }
 
+/// T160.
+#[test]
+fn a_node_whose_writes_fail_on_its_peers_full_disk_says_so() {
+    let mut unaware = 0;
+    for (seed, side) in (0..20).flat_map(|seed| [(seed, A), (seed, B)]) {
+        let mut setup = Setup::new(seed, Layout::dense(400));
+        setup.config.store.growth_blocks = 64;
+        let mut pair = Pair::level_with(setup);
+        Side::BOTH.into_iter().for_each(|it| pair.limit_disk(it, usize::try_from(5 * seed).ok()));
+        assert!((0..400).any(|block| {
+            pair.run_for(millis(20));
+            pair.try_write(side, block).is_err()
+        }));
+        pair.run_for(millis(300));
+        let is_full = has_problem(&pair, side, Problem::DiskFull);
+        assert!(is_full || has_problem(&pair, side, Problem::PeerDiskFull), "seed {seed}");
+        unaware += u32::from(!is_full);
+        Side::BOTH.into_iter().for_each(|it| pair.limit_disk(it, None));
+        pair.run_for(millis(3000));
+        assert!(!has_problem(&pair, side, Problem::PeerDiskFull));
+    }
+    assert!(unaware > 0);
+}
+
 /// T65.
 #[test]
 fn a_full_disk_takes_a_trim_that_covers_two_blocks_in_part() {

@@ -67,10 +67,16 @@ impl Node {
     pub(super) fn report_peer(&self, problems: &mut Problems) {
         let session = self.phase.session();
         let peers_disk = session.map(|session| session.met().theirs.disk);
+        let refuses_writes = session.is_some_and(|it| it.leader_is_full);
         problems.report(
             Problem::PeerDiskFull,
-            peers_disk == Some(DiskState::Full),
-            "the other node's disk is full, so writes are on one disk only; make room on it",
+            refuses_writes || peers_disk == Some(DiskState::Full),
+            match refuses_writes {
+                true => "the other node's disk is full, so writes fail; make room on it",
+                false => {
+                    "the other node's disk is full, so writes are on one disk only; make room on it"
+                }
+            },
         );
         problems.report(
             Problem::PeerDiskFailed,
