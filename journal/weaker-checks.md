@@ -16,7 +16,7 @@ A review of 0.2.0 listed twelve promises and tests that were weaker than in 0.1.
 | dbf1a65e | A rollback may take a write that was only read | Kept. 0.1.0 had no such audit, and promised this only for acknowledged writes. Its story and 1,500 neighbours now pass without the allowance, but no read waits for the memo, so that is by timing |
 | 15013791 | The drill judged no rivals within 20 ms beside a hung disk | The old rule was wrong, since such writes can cross on the link. They are judged again: their order may not change once a read, sent after those 20 ms, has shown it |
 | 2325f04d, 27951490, 1656c2c5 | Read errors spared the map | Cannot be put back: without that, 16 of those 25 incidents fail, since a node that cannot read its map waits or fails, and makes no holes. `errors_that_strike_the_map_too` fails every read for up to 25 s, at 20 steps of a meeting, and demands each sale with no restart. **The wait is new since 0.1.0** |
-| 7fd3991b, 5d669a60, c2bd10ed | The real files may take 42 MiB more than their data | Kept. That bounds three files that grow and shrink in steps; the rest may grow by 1 MiB, as before. In the simulator, the files must have exactly the same size at rest after ten times as many writes, and within 16 blocks after 10,000 flaps. **A small leak in those three that only a real file system shows would pass** |
+| 7fd3991b, 5d669a60, c2bd10ed | The real files may take 42 MiB more than their data | Kept. That bounds three files that grow and shrink in steps; the rest may grow by 1 MiB, as before. In the simulator, the files must have exactly the same size at rest after ten times as many writes, and within 16 blocks after 10,000 flaps. On a real file system, all the files together must again grow by at most 1 MiB over 256 MiB of overwrites, in one of four rounds. **A leak that shows only there, and only as a rare step, would pass** |
 | c062c831, 6341f44b | G55 and G9 had exceptions | G9 is put back ([K52](bugs/K52-flaps-undo-a-long-resync.md)). 0.1.0 had no G55, and made no promise about a trim of holes. So that is stronger even with its exceptions, which stay |
 
 ## What the checks let pass

@@ -28,10 +28,23 @@ fn overwriting_for_ever_does_not_grow_the_files() {
         pair.nodes().map(|node| bytes_beside_bounded_data(node, 4 * MIB))
     };
     let before = overwrite_256_mib();
+    let mut totals = pair.nodes().map(|node| node.disk_bytes());
     let after = overwrite_256_mib();
     for (before, after) in before.into_iter().zip(after) {
         assert!(after <= before + MIB && after < 16 * MIB, "from {before} to {after} bytes");
     }
+    // The bounded files take a step now and then, but a leak shows in every round.
+    let mut is_steady = [false; 2];
+    let comes_to_rest = (0..4).any(|_| {
+        let after = pair.nodes().map(|node| node.disk_bytes());
+        let before = std::mem::replace(&mut totals, after);
+        is_steady = [0, 1].map(|at| is_steady[at] || after[at] <= before[at] + MIB);
+        if is_steady != [true; 2] {
+            overwrite_256_mib();
+        }
+        is_steady == [true; 2]
+    });
+    assert!(comes_to_rest, "the files grow in every round, to {totals:?} bytes");
     pair.assert_level(&record);
 }
 
