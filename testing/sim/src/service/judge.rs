@@ -296,7 +296,8 @@ impl Judge {
         {
             known.unrivalled_at = now;
         }
-        if !can_tell || !scene.runners[side].has_address || gap > TURN {
+        let sells = scene.runners[side].has_address && report.stage != Stage::Stopping;
+        if !can_tell || !sells || gap > TURN {
             known.out_of_earshot_at = now;
         }
         known.has_heard_seller |= report.rivals_seniority.is_some();
