@@ -21,7 +21,7 @@ pub(crate) enum ServiceCall {
 }
 
 enum Save {
-    Record(Record),
+    Record(Box<Record>),
     /// An operator hears of success only once the record has it.
     Confirm(Sender<Result<()>>),
 }
@@ -104,7 +104,7 @@ impl ServiceDriver {
             .drain(..)
             .for_each(|runner| _ = runner.send(self.service.brief(node.size_bytes())));
         if let Some(record) = self.service.take_record() {
-            self.saves.send(Save::Record(record));
+            self.saves.send(Save::Record(record.into()));
         }
         if let Some(answer) = self.service.take_answer()
             && let Some(operator) = self.operator.take()
