@@ -15,7 +15,6 @@ From reading the operator's tools:
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`.
 - The fleet says `separated`, and not `diverging`, if the only writer in a cut is on an accepted old disk. That repeats, and fits the manual's table.
 - A stopped standby whose whole machine has gone back exports old data, if its peer has no lone writes.
-- `empty` does not have the peer read its snapshots.
 - An import reads the volume's size once, before its prompt.
 
 From reading the core:
@@ -29,7 +28,6 @@ From reading the core:
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
-- After `hold --take`, a kernel client's writes in flight once hung until `nbd-client -d`.
 - A repair is not read back.
 - In one run on a full XFS that never became level, `empty` was refused too.
 - `a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart` passed on 0.2.0 in one run, so it may not show T45.

@@ -30,3 +30,7 @@ At first only `NBD_CMD_DISC` finished a backup. That broke programs that simply 
 ## Cost
 
 A program that closes a backup without `NBD_CMD_DISC`, and within an hour begins another at another place, gets errors.
+
+## What an independent test of the fix found
+
+A probe through the same relay used the note up, and so did a reconnection to a snapshot that read nothing. The note now outlasts both (`a_reconnection_that_reads_nothing_finishes_no_backup`).

@@ -17,7 +17,11 @@ They went back without changing a setting.
 
 ## Fix
 
-The log's entries that are later than that file count too.
+A setting's last value in the log goes before that file's.
+
+## What else was tried
+
+At first only entries later than the file counted, and all were loaded at once. An independent test found that a clock which had been ahead then hid a change, and that a log of 127 MiB took 636 MiB.
 
 ## Test
 

@@ -49,3 +49,5 @@ The same was run with 7914f4f7, alternately with 0.1.0. Both finished all three 
 | when the peer is killed | 580 (717) | 642 (708) |
 | at `resolve` | 9 (10) | 17 (20) |
 | at any other time | 25 (35) | 24 (34) |
+
+A bisection of K4 was tried on a busy machine, and showed nothing. Three runs each of 0.2.0 and of the commit before this fix gave up waiting for a replica, and those of the fix itself were ended after 110 s.

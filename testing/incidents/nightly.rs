@@ -461,6 +461,18 @@ fn a_tool_that_disconnects_after_an_error_gets_no_later_moment() {
     assert!(open().read(512, 512).is_err(), "it has read a later moment");
 }
 
+#[test]
+fn a_reconnection_that_reads_nothing_finishes_no_backup() {
+    let pair = depot().start();
+    let run = |script: &str| on(&pair, &pair.a, script).ok();
+    let open = || pair.a.connect(&pair.a.uri().address.export("depot@s"), PATIENCE).unwrap();
+    run("a snapshot s");
+    open().read(0, 512).unwrap();
+    open().hang_up();
+    run("a release s --yes; a snapshot s");
+    assert!(open().read(512, 512).is_err(), "it has read a later moment");
+}
+
 /// T202.
 #[test]
 fn a_relay_that_hangs_up_in_a_backup_gets_no_later_moment() {
@@ -468,6 +480,9 @@ fn a_relay_that_hangs_up_in_a_backup_gets_no_later_moment() {
     let mut relay = open_now(&pair.a).unwrap();
     relay.read(0, 512).unwrap();
     relay.hang_up();
+    let mut probe = open_now(&pair.a).unwrap();
+    probe.read(0, 512).unwrap();
+    probe.disconnect().unwrap();
     assert!(open_now(&pair.a).unwrap().read(512, 512).is_err(), "it has read a later moment");
 }
 

@@ -15,6 +15,7 @@ pub mod writer;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind};
 use std::path::Path;
@@ -44,6 +45,23 @@ pub struct Audit {
     pub entries: Vec<Entry>,
     /// These took effect, and are safe in the store until the log takes them.
     pub waiting: Vec<Event>,
+}
+
+/// The value to which the log last saw each setting go. `None` is the default.
+pub fn last_settings(path: &Path) -> io::Result<BTreeMap<String, Option<String>>> {
+    let mut values = BTreeMap::new();
+    let Some(file) = open(path)? else { return Ok(values) };
+    let length = file.metadata()?.len();
+    let mut chain = Chain::new(BufReader::new(file), Anchor::default(), length, 0);
+    while let Some(line) = chain.next_line()? {
+        if let Line::Sound(entry) = line
+            && entry.event.name == "setting"
+            && let Some(Act::Setting { key, new, .. }) = entry.event.act()
+        {
+            values.insert(key, new);
+        }
+    }
+    Ok(values)
 }
 
 impl Audit {

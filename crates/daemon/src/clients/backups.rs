@@ -21,8 +21,10 @@ const RETRY_SECONDS: u64 = 120;
 
 /// How a backup's connection has ended.
 pub(super) enum End {
-    /// By the client's own word, with no error before that. Or it has had no answer to keep.
+    /// By the client's own word, with no error before that.
     Finished,
+    /// Before any answer.
+    Unused,
     /// After an error. A tool that tries again disconnects politely first.
     Failed,
     /// By a local program, without a word. It may have finished, and will then begin its next backup
@@ -38,6 +40,16 @@ pub(crate) struct Backups {
     saves: OnCall<Vec<OpenBackup>>,
 }
 
+fn is_namesake(a: &OpenBackup, b: &OpenBackup) -> bool {
+    a.client == b.client && a.export == b.export
+}
+
+/// It is of the same snapshot, or begins anew.
+fn may_follow(new: &OpenBackup, broken: &OpenBackup) -> bool {
+    (new.snapshot.is_some() && new.snapshot == broken.snapshot)
+        || (new.first_offset.is_some() && new.first_offset == broken.first_offset)
+}
+
 impl Backups {
     pub(crate) fn load(directory: Directory, apart: &Apart) -> Backups {
         let unfinished = directory.open_backups();
@@ -51,46 +63,35 @@ impl Backups {
         backups
     }
 
-    /// False if this may continue a backup of another moment.
-    pub(super) fn begin(&mut self, id: ClientId, who: &Client, name: &str, export: Export) -> bool {
+    /// At the opening, and again at the first read. False if this may continue a backup of another moment.
+    pub(super) fn begin(
+        &mut self,
+        id: ClientId,
+        who: &Client,
+        name: &str,
+        export: Export,
+        first_offset: Option<u64>,
+    ) -> bool {
         let now = unix_time().as_secs();
         self.broken.retain(|it| {
             it.until_unix_seconds.is_none_or(|it| (now..=now + ADDRESS_SECONDS).contains(&it))
         });
         let snapshot = if let Export::Copy(id) = export { Some(id.0) } else { None };
-        let is_its = |it: &OpenBackup| it.client == who.key && it.export == name;
-        self.broken.retain(|it| !(is_its(it) && snapshot.is_some() && it.snapshot == snapshot));
-        if self.broken.iter().any(is_its) {
-            return false;
-        }
         let backup = OpenBackup {
             client: who.key.clone(),
             is_process: who.is_process,
             export: name.into(),
             snapshot,
             until_unix_seconds: None,
-            first_offset: None,
+            first_offset,
         };
+        let is_torn_from = |it| is_namesake(&backup, it) && !may_follow(&backup, it);
+        if !self.open.contains_key(&id) && self.broken.iter().any(is_torn_from) {
+            return false;
+        }
         self.open.insert(id, backup);
         self.save();
         true
-    }
-
-    /// Before a connection's first request. Returns what [`Self::begin`] would now.
-    pub(super) fn begin_at(
-        &mut self,
-        id: ClientId,
-        who: &Client,
-        name: &str,
-        export: Export,
-        offset: u64,
-    ) -> bool {
-        self.broken.retain(|it| {
-            !(it.client == who.key && it.export == name && it.first_offset == Some(offset))
-        });
-        let is_whole = self.open.contains_key(&id) || self.begin(id, who, name, export);
-        self.open.entry(id).and_modify(|it| _ = it.first_offset.get_or_insert(offset));
-        is_whole
     }
 
     /// Such a backup has been given an error.
@@ -107,9 +108,13 @@ impl Backups {
 
     pub(super) fn end(&mut self, id: ClientId, end: End) {
         let Some(backup) = self.open.remove(&id) else { return };
+        // This one has taken over from those of its snapshot.
+        if backup.snapshot.is_some() && !matches!(end, End::Unused) {
+            self.broken.retain(|it| !(is_namesake(&backup, it) && it.snapshot == backup.snapshot));
+        }
         let after = |seconds| Some(unix_time().as_secs() + seconds);
         let (until_unix_seconds, first_offset) = match end {
-            End::Finished => return self.save(),
+            End::Finished | End::Unused => return self.save(),
             End::Failed => (after(RETRY_SECONDS), None),
             End::HungUp => (after(ADDRESS_SECONDS), backup.first_offset),
             End::Broken => (None, None),
@@ -122,6 +127,7 @@ impl Backups {
         if !backup.is_process {
             backup.until_unix_seconds.get_or_insert(unix_time().as_secs() + ADDRESS_SECONDS);
         }
+        self.broken.retain(|it| !(is_namesake(&backup, it) && may_follow(&backup, it)));
         self.broken.push(backup);
         self.broken.drain(..self.broken.len().saturating_sub(MOST_BROKEN));
     }

@@ -604,7 +604,7 @@ impl Client {
                 End::HungUp
             }
             Some(false) => End::Broken,
-            None => End::Finished,
+            None => End::Unused,
         }
     }
 

@@ -250,7 +250,7 @@ impl Clients {
                 if let (Some(name), Some(who), Some(export)) =
                     (&client.backup, &client.who, client.export)
                 {
-                    client.may_be_torn = !self.backups.begin(id, who, name, export);
+                    client.may_be_torn = !self.backups.begin(id, who, name, export, None);
                 }
                 return client.open();
             };
@@ -345,7 +345,7 @@ impl Clients {
             if let Command::Read { offset, .. } | Command::BlockStatus { offset, .. } = command
                 && !std::mem::replace(&mut client.has_read, true)
             {
-                client.may_be_torn = !self.backups.begin_at(serial, who, name, export, offset);
+                client.may_be_torn = !self.backups.begin(serial, who, name, export, Some(offset));
             }
             if client.may_be_torn {
                 self.backups.fail(who, name);

@@ -5,14 +5,13 @@ use std::sync::{PoisonError, mpsc};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use twinvol_admin::audit::Audit;
+use twinvol_admin::audit;
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
-use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys};
+use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys, is_abridged};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::settings::Settings;
-use twinvol_host::units::moment;
 use twinvol_mirror::{Act, Asker};
 
 use crate::handle::{Call, Handle};
@@ -73,25 +72,19 @@ pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
     std::thread::Builder::new().name("settings".into()).spawn(move || {
         let _first = handle.in_effect.lock();
         locked.send(())?;
-        let directory = handle.directory.clone();
-        let later = handle.apart.spawn("keys", move || acts_since_noting(&directory)).wait()?;
-        for act in later {
-            match act {
-                Act::Setting { key, new: Some(value), .. } => drop(old.insert(key, value)),
-                Act::Setting { key, new: None, .. } => drop(old.remove(&key)),
-                _ => {}
+        // Release 0.2.0 logs changes without noting the values, and a node may have gone back to it.
+        let log = handle.directory.audit_log();
+        let logged = handle.apart.spawn("keys", move || audit::last_settings(&log)).wait()?;
+        for (key, value) in logged.unwrap_or_default() {
+            match value {
+                Some(value) if is_abridged(&value) => {}
+                Some(value) => drop(old.insert(key, value)),
+                None => drop(old.remove(&key)),
             }
         }
         audit_changes(&handle, &old, new, None)
     })?;
     Ok(is_locked.recv()?)
-}
-
-/// Release 0.2.0 logs changes without noting the values, and a node may have gone back to it meanwhile.
-fn acts_since_noting(directory: &Directory) -> Vec<Act> {
-    let Some(noted) = directory.audited_unix_millis().map(moment) else { return Vec::new() };
-    let entries = Audit::of(&directory.audit_log(), None, None).unwrap_or_default().entries;
-    entries.iter().filter(|it| it.event.time > noted).filter_map(|it| it.event.act()).collect()
 }
 
 /// All or none.

@@ -163,6 +163,10 @@ pub fn abridge(values: [Option<&str>; 2]) -> [Option<String>; 2] {
     values.map(|it| it.map(abridge))
 }
 
+pub fn is_abridged(value: &str) -> bool {
+    value.starts_with("...") || value.ends_with("...")
+}
+
 /// The file as it was before a change.
 pub struct Former(String);
 
@@ -170,11 +174,6 @@ impl Directory {
     /// `None` before the first start.
     pub fn audited_values(&self) -> Option<Values> {
         toml_edit::de::from_str(&fs::read_to_string(self.path.join(AUDITED)).ok()?).ok()
-    }
-
-    pub fn audited_unix_millis(&self) -> Option<u64> {
-        let written = self.path.join(AUDITED).metadata().ok()?.modified().ok()?;
-        written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis().try_into().ok()
     }
 
     pub fn set_audited_values(&self, values: &Values) -> Result<()> {
