@@ -23,17 +23,19 @@ Linux delays that acknowledgement by 40 ms, but not once its program has read a 
 
 ## What else was tried
 
-At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s. And with a look at the socket every 2 ms, writers of one block left a bystander under a quarter of its speed. It is now every 0.25 ms, but that test still failed 1 run of 5 under load, and 6 of 6 with two bytes for the second question too. So the 10 ms are back for a follower's answer to its leader: a successor on the leader that writes so soon can still be overwritten.
+At first a client that had had those two bytes was no longer asked together with its host's other connections. Sixteen dead ones could then hold a write for 24 s. And with a look at the socket every 2 ms, writers of one block left a bystander under a quarter of its speed. It is now every 0.25 ms, but that test still failed 1 run of 5 under load, and 6 of 6 with two bytes for the second question too. For a while the 10 ms were back for a follower's answer to its leader.
+
+The real cause was the queue: one write that waited behind an unseen client's stopped all behind it. Writes to other blocks now pass up to 128 of those (`Writes::next_in_queue`), and the 10 ms have gone for good.
 
 To spare the connections of one program would miss the kernel's client, which sends a write again on another connection after a timeout.
 
 ## Test
 
-`a_dead_clients_write_that_only_the_network_has_delayed_does_not_land_late`, and `a_tcp_write_gives_way_to_all_that_began_since_its_client_was_seen`.
+`a_dead_clients_write_that_only_the_network_has_delayed_does_not_land_late`, `a_dead_clients_write_yields_to_one_made_on_the_other_node_a_moment_after_its_death`, `writes_that_wait_behind_an_unseen_clients_hold_up_none_to_other_blocks`, and `a_tcp_write_gives_way_to_all_that_began_since_its_client_was_seen`.
 
 ## Cost
 
-Such a write takes a round trip and a few milliseconds more. So does the first write of a TCP client that was idle through 4,096 others or a reconnection of the nodes. If that client closes without waiting for the reply, its write is dropped.
+Such a write takes a round trip and a few milliseconds more. So does the first write of a TCP client that was idle through 4,096 others or a reconnection of the nodes. If that client closes without waiting for the reply, its write is dropped. A follower's client that shares blocks with the leader's may be asked twice for one write, and can then wait 40 ms.
 
 ## What is left
 

@@ -2,6 +2,7 @@
 //! many are under way.
 
 use twinvol_history::Tip;
+use twinvol_store::BlockSet;
 
 use super::pieces::Pieces;
 use super::state::Writes;
@@ -13,6 +14,9 @@ use crate::origin::Origin;
 use crate::out::Out;
 use crate::versions::{MAX_DOUBT, Versions};
 use crate::wire::{Forwarded, Label};
+
+/// How many writes that are held up another may pass. Each is looked at again for each that passes.
+const MOST_PASSED: usize = 128;
 
 impl Writes {
     pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
@@ -78,7 +82,23 @@ impl Writes {
             && self.queued_clients().next().is_none()
     }
 
-    pub(super) fn would_overtake(&self, write: &Write) -> bool {
+    /// With its position. A client may take long to be seen, so writes to other blocks pass those
+    /// that wait behind its own. None passes a write that is made again.
+    pub(super) fn next_in_queue(&self) -> Option<(usize, &Write)> {
+        let mut held = BlockSet::new();
+        for (position, write) in self.queue.iter().enumerate().take(MOST_PASSED + 1) {
+            let blocks = write.pieces.blocks_left(&write.span);
+            if !held.intersects(blocks.clone()) && self.in_the_way_of(write).next().is_none() {
+                return (!self.would_overtake(write)).then_some((position, write));
+            } else if write.is_again || write.is_trial {
+                break;
+            }
+            held.insert_range(blocks);
+        }
+        None
+    }
+
+    fn would_overtake(&self, write: &Write) -> bool {
         self.in_the_way_of(write).next().is_some()
             || self.would_pass_trial(write)
             || self.reserver_against(write).is_some()

@@ -20,10 +20,6 @@ use crate::out::Out;
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, micros};
 
-/// For the leader's question, a sign of life holds for this long. Or else a client that has just been
-/// seen would be asked again, and delay that acknowledgement.
-const SAME_MOMENT: Duration = Duration::from_millis(10);
-
 /// What may wait for a write, besides other writes.
 #[derive(Clone, Copy)]
 pub(crate) struct Waiters<'a> {
@@ -221,7 +217,7 @@ impl Writes {
         self.to_answer.extend(self.asked.drain(..).map(|(token, age)| Question {
             token,
             heard,
-            about: heard.saturating_sub(age.saturating_add(SAME_MOMENT)),
+            about: heard.saturating_sub(age),
             is_put_off: false,
         }));
     }

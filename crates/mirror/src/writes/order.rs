@@ -92,9 +92,7 @@ impl Writes {
         let mut started = 0;
         loop {
             self.bring_reserver_forward();
-            let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) else {
-                break;
-            };
+            let Some((position, next)) = self.next_in_queue() else { break };
             if started == MOST_IN_A_TURN {
                 out.goes_on = true;
                 break;
@@ -128,7 +126,7 @@ impl Writes {
             if sender.is_some_and(|client| !hold.may_send(versions, client, &next.span)) {
                 break;
             }
-            let mut write = self.queue.pop_front().expect("it was just seen");
+            let mut write = self.queue.remove(position).expect("it was just seen");
             assert!(!write.is_abandoned, "a write gets its place after its client has gone");
             if let Err(error) = hold.admit(write.origin.client()) {
                 self.finish(out, write, Err(error));

@@ -257,3 +257,44 @@ fn a_write_waits_for_its_client_if_the_peer_has_discarded_its_hole_in_a_cut() {
         });
     }
 }
+
+/// K23. The leader has the newer write first, and the follower has yet to hear of it.
+#[test]
+fn a_dead_clients_write_yields_to_one_made_on_the_other_node_a_moment_after_its_death() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        pair.use_client(side, 1);
+        tcp_client(&mut pair, side);
+        let write = pair.begin_write(side, BLOCK);
+        let unread = pair.leave_unread(side, write);
+        pair.run_for(millis(1));
+        let newer = pair.write(side.peer(), BLOCK);
+        pair.read_at_last(side, unread);
+        assert_waits(pair, side, write, newer);
+    }
+}
+
+#[test]
+fn writes_that_wait_behind_an_unseen_clients_hold_up_none_to_other_blocks() {
+    for (side, others) in Side::BOTH.into_iter().flat_map(|it| Side::BOTH.map(|other| (it, other))) {
+        let mut pair = filled_pair(1);
+        pair.use_client(side, 1);
+        tcp_client(&mut pair, side);
+        pair.run_for(millis(50));
+        pair.use_client(others, 0);
+        pair.write(others, BLOCK);
+        pair.use_client(side, 1);
+        let (client, first) = (pair.connection(side).unwrap(), pair.begin_write(side, BLOCK));
+        pair.run_for(millis(10));
+        pair.use_client(others, 0);
+        let behind = pair.begin_write(others, BLOCK);
+        let bystander = pair.begin_write(others, 1);
+        pair.run_for(millis(15));
+        assert_eq!([first, behind].map(|it| pair.take_outcome(it)), [None, None]);
+        assert!(pair.take_outcome(bystander).is_some(), "a bystander waits too");
+        pair.see_client(side, client);
+        pair.run_for(millis(10));
+        pair.see_client(side, client);
+        [first, behind].into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
+    }
+}
