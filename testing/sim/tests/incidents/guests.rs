@@ -318,6 +318,18 @@ fn write_through_a_pause(pair: &mut Pair, block: u32) -> Result<(), RequestError
     pair.wait_for(write).map(drop)
 }
 
+/// The same, and A's client writes that block meanwhile, before `then`.
+fn assert_overtaken_in_a_pause(pair: &mut Pair, block: u32, then: impl FnOnce(&mut Pair)) {
+    pair.pause(B, true);
+    let write = pair.begin_write(B, block);
+    let newer = pair.write(A, block);
+    then(pair);
+    pair.run_for(millis(1500));
+    pair.pause(B, false);
+    assert_eq!(pair.wait_for(write).err(), Some(RequestError::Overtaken));
+    assert_eq!(pair.read(B, block), newer);
+}
+
 /// As in any append, the second write has one old block and one new.
 #[test]
 fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
@@ -326,8 +338,7 @@ fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
     let append = pair.start_zero(B, 3..12);
     pair.wait_for(append).unwrap();
     assert_eq!(write_through_a_pause(&mut pair, 2), Ok(()));
-    // The host's own client has written that one, so a bitmap cannot tell which write is the newer.
-    assert_eq!(write_through_a_pause(&mut pair, 3), Err(RequestError::Overtaken));
+    assert_overtaken_in_a_pause(&mut pair, 3, |_| ());
 }
 
 #[test]
@@ -339,9 +350,7 @@ fn a_guests_writes_from_before_its_host_restarted_overtake_none_of_its_later_one
     pair.heal_link();
     pair.run_for(millis(3000));
     assert_eq!(write_through_a_pause(&mut pair, 1), Ok(()));
-    pair.power_cycle(A);
-    pair.run_for(millis(3000));
-    assert_eq!(write_through_a_pause(&mut pair, 3), Err(RequestError::Overtaken));
+    assert_overtaken_in_a_pause(&mut pair, 3, |pair| _ = pair.power_cycle(A));
 }
 
 /// N133.
