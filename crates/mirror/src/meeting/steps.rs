@@ -18,7 +18,7 @@ use crate::verdict::{FollowersHold, Verdict, followers_hold, judge};
 use crate::versions::{MAX_QUESTIONS, Versions, blocks_in};
 use crate::wire::{
     Claim, DiskState, Disowned, Generations, Greeting, Message, Program, ResyncLimit, Standing,
-    from_tagged, require, to_tagged,
+    from_tagged, micros, require, to_tagged,
 };
 
 /// A full history has some 300 kB, and an empty node needs it all. The nodes must meet over a link that carries this much.
@@ -147,7 +147,8 @@ impl Meeting {
         }
         if self.hello_at.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
             let program = Program::ours(&versions.config().release);
-            out.send(Lane::Control, Box::new(Greeting { program, hello: to_tagged(&self.ours) }));
+            let (hello, linked_at_micros) = (to_tagged(&self.ours), Some(micros(self.began)));
+            out.send(Lane::Control, Box::new(Greeting { program, hello, linked_at_micros }));
         }
         if self.standing.is_some() {
             self.send_standing(versions, out);

@@ -16,6 +16,7 @@ impl Node {
         let Some(last) = self.timers.last_run.replace(now) else {
             // The process before this one may have granted a lease with its last breath.
             self.grant.until = now + periods.lease();
+            self.parts.writes.date_volume(now);
             return self.look_for_peer();
         };
         if now > last + limit {

@@ -88,6 +88,11 @@ pub(crate) enum ClientMessage {
         token: u64,
         error: RequestError,
     },
+    /// Just before a late write: its client sent it no earlier than this, by the leader's clock.
+    Dated {
+        token: u64,
+        at_micros: u64,
+    },
 }
 
 impl ClientMessage {

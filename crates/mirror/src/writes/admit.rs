@@ -47,9 +47,10 @@ impl Writes {
         forwarded: Forwarded,
     ) {
         let write = Write::new(Origin::Peer(label.number), span, out.now);
+        let date = self.next_date.take().filter(|it| it.0 == label.number).map(|it| it.1);
         let (unjudged, label, tries) = (Some(forwarded), Some(label), Tries::of(tries));
         let is_trial = forwarded.is_trial;
-        self.admit(versions, out, Write { unjudged, label, tries, is_trial, ..write });
+        self.admit(versions, out, Write { unjudged, date, label, tries, is_trial, ..write });
     }
 
     fn admit(&mut self, versions: &Versions, out: &mut Out, write: Write) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use twinvol_store::Set;
 
+use super::dating::Clocks;
 use super::late::Judgement;
 use super::state::{Question, Writes};
 use super::unseen::Rivals;
@@ -53,13 +54,37 @@ impl Writes {
                     judgement => judgement,
                 }
             }
-            (_, Some(forwarded)) => self.late.judge_forwarded(forwarded, write.span.blocks()),
+            (_, Some(mut forwarded)) => {
+                let blocks = write.span.blocks();
+                forwarded.is_late &=
+                    write.date.is_none_or(|date| self.unseen.may_be_newer(date, &blocks));
+                self.late.judge_forwarded(forwarded, blocks)
+            }
             (_, None) => Judgement::Apply,
         }
     }
 
     pub(super) fn is_late(&self, write: &Write) -> bool {
         matches!(write.origin, Origin::Client(caller) if self.late.is_late(caller.sent_after))
+    }
+
+    /// A new link has brought its first message.
+    pub(crate) fn first_heard(&mut self, now: Duration) {
+        (self.clocks, self.next_date) = (Clocks::new(now), None);
+    }
+
+    pub(crate) fn greeted(&mut self, peer_linked_at: Option<Duration>) {
+        self.clocks.theirs = peer_linked_at.unwrap_or_default();
+    }
+
+    /// See [`ClientMessage::Dated`].
+    pub(crate) fn date_next(&mut self, token: u64, date: Duration) {
+        self.next_date = Some((token, date));
+    }
+
+    /// The process has started, or an operator has put another volume in this one's place.
+    pub(crate) fn date_volume(&mut self, now: Duration) {
+        self.unseen.date_volume(now);
     }
 
     /// This node has stood still until `now`, in a session whose leader may have written alone meanwhile.
@@ -141,6 +166,7 @@ impl Writes {
 
     pub(crate) fn link_read(&mut self, now: Duration, by: Duration) {
         self.unseen.link_read(now, by);
+        self.clocks.link_read(by);
         let new = self.queue.iter_mut().rev().take_while(|it| it.vetting.arrived_by.is_none());
         new.for_each(|write| write.vetting.arrived_by = Some(by));
     }

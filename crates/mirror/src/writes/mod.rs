@@ -9,7 +9,7 @@
 //! | Side path | |
 //! |---|---|
 //! | `guest` | This node's disk is out, so the peer makes the write alone |
-//! | `judge`, `late`, `overwritten`, `unseen` | Its client may have gone, so it must not land on a newer write |
+//! | `judge`, `late`, `dating`, `overwritten`, `unseen` | Its client may have gone, so it must not land on a newer write |
 //! | `retry`, `tries` | A cut has interrupted it, so it is applied again, and takes effect once |
 //! | `edges`, `pieces`, `reserving` | It covers a block in part, or is a long trim |
 //! | `failing` | Its client or its disk has gone |
@@ -23,6 +23,7 @@
 
 mod admit;
 mod complete;
+mod dating;
 mod discard;
 mod edges;
 mod failing;

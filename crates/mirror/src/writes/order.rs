@@ -209,6 +209,10 @@ impl Writes {
             self.seen.filter(|_| !write.vetting.has_waited && !write.vetting.is_left_to_leader);
         write.vetting.start_afresh();
         let forwarded = Forwarded { is_late: self.is_late(&write), seen, is_trial: write.is_trial };
+        if let Some(caller) = write.caller().filter(|_| forwarded.is_late) {
+            let at_micros = micros(self.clocks.peers_at(caller.sent_after));
+            out.offer(Lane::Writes, ClientMessage::Dated { token: label.number, at_micros });
+        }
         out.send(Lane::Writes, ClientMessage::Write { label, tries, span, forwarded });
         if write.is_trial {
             self.last_trial = label.number;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twinvol_history::{Generation, Tip, WriteNumber};
 
+use super::dating::Clocks;
 use super::late::Late;
 use super::pieces::Company;
 use super::unseen::Unseen;
@@ -67,6 +68,9 @@ pub(crate) struct Writes {
     pub(super) company: Company,
     pub(super) reserved: BTreeMap<RequestId, Range<u32>>,
     pub(super) late: Late,
+    pub(super) clocks: Clocks,
+    /// The token and the date of the write that the follower sends next.
+    pub(super) next_date: Option<(u64, Duration)>,
     pub(super) unseen: Unseen,
     /// See [`Self::end_turn`].
     pub(super) seen: Option<FeedPlace>,

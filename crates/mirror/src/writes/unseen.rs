@@ -29,6 +29,8 @@ pub(super) struct Unseen {
     forgotten: (u64, Duration),
     /// All that the peer has sent was read by then, which may be long after the turn's time.
     link_read_by: Duration,
+    /// Any block may be this new, although `recent` has no write to it.
+    volumes_date: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +54,9 @@ enum Writer {
     Client(ClientId),
     /// A client of the node that this one follows.
     Leader,
-    Other,
+    /// A client of the node that this one leads.
+    Follower,
+    Unknown,
 }
 
 /// The writes that may have begun after a write's client had gone.
@@ -110,6 +114,9 @@ impl Unseen {
     /// See [`crate::Event::LinkRead`]. What the link has brought in this turn is no older than that.
     pub(super) fn link_read(&mut self, now: Duration, by: Duration) {
         self.link_read_by = by;
+        if self.volumes_date >= now {
+            self.volumes_date = by;
+        }
         let of_this_turn = self.recent.iter_mut().rev().take_while(|it| it.all_begun_by >= now);
         for write in of_this_turn {
             write.all_begun_by = by.max(write.all_begun_by);
@@ -138,7 +145,7 @@ impl Unseen {
         blocks: Range<u32>,
         write: &Vetting,
     ) {
-        let writer = client.map_or(Writer::Other, Writer::Client);
+        let writer = client.map_or(Writer::Follower, Writer::Client);
         self.remember(write.arrived_by.unwrap_or(self.latest(now)), writer, blocks);
     }
 
@@ -157,7 +164,19 @@ impl Unseen {
 
     /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
     pub(super) fn lost_track(&mut self, now: Duration) {
-        self.placed(now, None, 0..u32::MAX, &Vetting::default());
+        self.remember(self.latest(now), Writer::Unknown, 0..u32::MAX);
+    }
+
+    pub(super) fn date_volume(&mut self, now: Duration) {
+        self.volumes_date = self.latest(now);
+    }
+
+    /// Some of these blocks may hold a write that began then or later, other than the follower's.
+    pub(super) fn may_be_newer(&self, time: Duration, blocks: &Range<u32>) -> bool {
+        let mut since = (self.recent.iter().rev().take_while(|it| it.all_begun_by >= time))
+            .filter(|it| it.writer != Writer::Follower);
+        self.volumes_date.max(self.forgotten.1) >= time
+            || since.any(|it| it.begun_by >= time && overlap(&it.blocks, blocks))
     }
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.

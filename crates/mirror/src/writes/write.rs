@@ -22,6 +22,8 @@ pub(super) struct Write {
     pub(super) edges: ReadEdges,
     /// What the peer said of it, until that has been looked at.
     pub(super) unjudged: Option<Forwarded>,
+    /// Of a late one that the peer has forwarded. See `dating`.
+    pub(super) date: Option<Duration>,
     /// As it crossed the link in this session, whichever way.
     pub(super) label: Option<Label>,
     pub(super) tries: Tries,
@@ -47,6 +49,7 @@ impl Write {
             arrived,
             edges: ReadEdges::default(),
             unjudged: None,
+            date: None,
             label: None,
             tries: Tries::default(),
             is_again: false,

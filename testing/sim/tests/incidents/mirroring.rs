@@ -218,9 +218,8 @@ fn a_node_that_says_connected_has_every_acknowledged_write() {
     assert!(!is_old, "it says connected, and reads old data");
 }
 
-/// Open bug N201.
+/// N201.
 #[test]
-#[should_panic = "Overtaken"]
 fn a_write_that_follows_the_peers_lone_one_outlasts_a_stall_in_the_meeting() {
     for steps in 0..20 {
         let mut pair = Pair::level(7);

@@ -276,7 +276,8 @@ fn a_dead_clients_write_yields_to_one_made_on_the_other_node_a_moment_after_its_
 
 #[test]
 fn writes_that_wait_behind_an_unseen_clients_hold_up_none_to_other_blocks() {
-    for (side, others) in Side::BOTH.into_iter().flat_map(|it| Side::BOTH.map(|other| (it, other))) {
+    for (side, others) in Side::BOTH.into_iter().flat_map(|it| Side::BOTH.map(|other| (it, other)))
+    {
         let mut pair = filled_pair(1);
         pair.use_client(side, 1);
         tcp_client(&mut pair, side);
