@@ -4,7 +4,6 @@ None of these has been repeated with a control.
 
 Seen once, in an independent test of the clients:
 
-- A 32 MiB read of `NAME.ro` through the peer got no answer in 60 s. The reader's node had a new disk, its resync was paused, the link carried 12 MB/s, and the peer was selling. The answer may block `Lane::Writes`, so that the seller leaves and the read begins again.
 - Beside a snapshot, a `NO_HOLE` zeroing of 128 MiB got ENOSPC where plain writes succeed (O73).
 - A round trip of 600 ms split a sound pair.
 
@@ -26,7 +25,6 @@ From reading the core:
 
 - Fences go by the process id, so a forked worker may get back in.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
-- T82 probably remains if the second pause lasts over 60 s, since `Late::expire` counts paused time.
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
 - A repair is not read back.
 - In one run on a full XFS that never became level, `empty` was refused too.

@@ -22,3 +22,10 @@ In the others only the setup missed its moment. They were left as they are, so a
 | `a_disk_that_had_filled_up_meanwhile_is_no_longer_full_once_the_copies_are_released` | 2 | 28 writes do not stop the mirroring |
 | `a_lone_write_with_its_mark_and_its_new_generation` | 1 | One operation drew ten times its latency: 5.2 ms, where 5 are allowed |
 | `a_fetched_life_that_went_far_beyond`, `in_one_life_a_write_that_has_only_been_fetched` | 1 each | The write that was to find the disk broken reached it, so both sides wrote |
+
+## Two more
+
+A few more bytes in a greeting or a pulse made these fail, so each was run with twelve seeds. Neither cause was traced, and neither test was changed. Those fields are now sent only where they are of use.
+
+- `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight` stays beside its link with 2 of them, and with 6 if each pulse is six bytes longer.
+- With the short patience, the last case of `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken` splits with 3. Its link carries 200 kB/s.

@@ -33,4 +33,6 @@ Two writers now stay slow on a distant link, with `PEER_LAGS`.
 
 ## What is left
 
-The kernel cannot see a distance behind a TCP relay, which still passes for a slow peer. At a round trip of 200 ms the simulated pair still splits, even with a longer `link_timeout`. Some writes there take five round trips, and why was not traced. `two_writers_do_not_diverge_over_a_round_trip_of_200_ms` is expected to fail.
+[T184](T184-a-longer-route-diverges-two-writers.md) has since measured the round trip from end to end. That also keeps the pair together at 200 ms, where the simulated link's jitter had been the cause (`two_writers_do_not_diverge_over_a_round_trip_of_200_ms`).
+
+A distance that the kernel does not see is measured only while few writes are under way. Under a steady deep queue it passes for a narrow link, so `two_busy_writers_do_not_diverge_when_their_link_takes_a_longer_route` is expected to fail.

@@ -1,6 +1,6 @@
 # N133: A guest's late write is refused in its own blocks if its host has written others
 
-Status: open
+Status: fixed
 Found by: a review of what [N108](N108-the-only-writer-is-overtaken.md) had left.
 
 ## How it showed
@@ -11,10 +11,14 @@ A node whose disk was out wrote a block through its peer, whose own client wrote
 
 After a restart or a switch, only the history says whose the changed blocks are, and it can say that only for all of them together. So a late write is refused in any.
 
+## Fix
+
+That of [N201](N201-a-stalled-disk-fails-a-newer-write.md): all that the host had at its start is older than the write.
+
 ## Tests
 
-`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted` is expected to fail.
+`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted`, which was expected to fail. Two tests beside it demanded EIO where the host's write was the older. They now make that write during the pause.
 
-## What is left
+## Cost
 
-No fix has been tried. It takes another saved set of blocks, and so a change to the store and the link. To let such a write through without that could put it on top of a newer sale.
+None more. The write is still refused if the host restarts during the pause.

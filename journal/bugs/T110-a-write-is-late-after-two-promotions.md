@@ -1,6 +1,6 @@
 # T110: A paused node's write fails after two promotions on its peer
 
-Status: open
+Status: open in part
 Found by: fresh schedules, as seed 9201269 `--swarm`.
 
 ## How it shows
@@ -13,8 +13,16 @@ A leader refuses its peer's late writes in each block that it has changed alone,
 
 ## Fix
 
-None has been tried. The refusal is the safe side: had the promotion come during the pause, the write would have landed on a volume that it was not meant for.
+That of [N201](N201-a-stalled-disk-fails-a-newer-write.md), if the promotion precedes the pause by an eighth of its length.
 
 ## Test
 
-The story `a-write-is-late-after-two-promotions`, with a `known` line.
+The story `a-pause-a-second-after-two-promotions`.
+
+## Cost
+
+None more.
+
+## What is left
+
+In `a-write-is-late-after-two-promotions`, which keeps its `known` line, a pause of 1 s begins 2 ms after the promotion, with no link. Another run looks alike to both nodes. There the write is sent as the pause begins, the promotion comes 2 ms later, and the peer's clock runs 0.4% fast. That write must not land on the promoted volume, and clocks need agree only within a tenth.

@@ -1,6 +1,6 @@
 # T49: The only writer waits for seconds beside a hung or limping disk
 
-Status: open in part
+Status: fixed
 Found by: an independent test that recorded clients under faults.
 
 ## How it showed
@@ -27,6 +27,9 @@ For the first, the node asks its peer for a commit, in two new fields of the pul
 
 One commit on the peer for each such stall.
 
-## What is left
+## The second
 
-The second, for which no fix was tried. Without the leniency, a peer that stalls at the start of every feed would never get level. The leader would have to write alone until the peer has made that start durable.
+Without the leniency, a peer that stalls at the start of every feed would never get level. So before a lenient try, the writer puts the feed off for a second and has the peer commit again and again. If one of those is late too, the disk limps, and gets no more time than usual.
+`a_peer_whose_disk_limps_for_a_minute_never_gets_more_time` fails without that.
+
+A peer of 0.2.0 still gets the time, and so does a disk that is sound for that second. No writer can both bound its wait for that disk and get it level.

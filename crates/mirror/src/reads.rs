@@ -35,6 +35,8 @@ const MOST_FORWARDED_BYTES: usize = 4 << 20;
 /// For the same reason, a longer read goes there in pieces, one after another.
 const LONG_BYTES: usize = 1 << 20;
 const PIECE_BYTES: u64 = 256 << 10;
+/// A piece is as long again for each of these in a round trip, which it must wait for in any case.
+const PIECE_TIME: Duration = Duration::from_millis(20);
 
 #[derive(PartialEq, Eq)]
 pub(crate) enum Wants {
@@ -81,6 +83,10 @@ struct Started {
 struct Gathered {
     parts: Vec<Bytes>,
     bytes: u32,
+    /// Of the piece that is under way.
+    asked_bytes: u32,
+    /// Than this node's volume. That counts only once the client is shown it.
+    may_be_newer: bool,
 }
 
 struct PeersAnswer {
@@ -102,6 +108,8 @@ pub(crate) struct Reads {
     /// For each of `forwarded`.
     gathered: BTreeMap<u64, Gathered>,
     tokens: u64,
+    /// The link's shortest.
+    pub(crate) round_trip: Duration,
     /// Those of `forwarded` that wait only for the map.
     answers: Vec<PeersAnswer>,
     /// They have their result, and wait until it is safe to show.
@@ -131,10 +139,11 @@ impl Read {
     }
 
     /// The offset and the length that the peer is asked for next.
-    fn piece(&self, gathered: &Gathered) -> (u64, u32) {
+    fn piece(&self, gathered: &Gathered, round_trip: Duration) -> (u64, u32) {
         let (offset, left) =
             (self.offset + u64::from(gathered.bytes), self.length - gathered.bytes);
-        let most = u32::try_from(PIECE_BYTES - offset % PIECE_BYTES).expect("a piece is small");
+        let most = u128::from(PIECE_BYTES) * (1 + round_trip.as_micros() / PIECE_TIME.as_micros());
+        let most = u32::try_from(most - u128::from(offset % PIECE_BYTES)).unwrap_or(u32::MAX);
         (offset, if self.bytes() > LONG_BYTES { left.min(most) } else { left })
     }
 
@@ -142,7 +151,7 @@ impl Read {
     fn fits(&self, reply: &Reply, gathered: &Gathered) -> bool {
         match (reply, &self.wants) {
             (Reply::Data(parts), Wants::Data) => {
-                parts.iter().map(Bytes::len).sum::<usize>() == self.piece(gathered).1 as usize
+                parts.iter().map(Bytes::len).sum::<usize>() == gathered.asked_bytes as usize
             }
             (Reply::Extents(extents), Wants::Extents) => {
                 let length: u64 = extents.iter().map(|extent| u64::from(extent.length)).sum();
@@ -332,8 +341,8 @@ impl Reads {
 
     fn forward_piece(&mut self, out: &mut Out, read: Read, gathered: Gathered) {
         self.tokens += 1;
-        let (offset, length) = read.piece(&gathered);
-        self.gathered.insert(self.tokens, gathered);
+        let (offset, length) = read.piece(&gathered, self.round_trip);
+        self.gathered.insert(self.tokens, Gathered { asked_bytes: length, ..gathered });
         let export =
             twins::Export(if let Export::Copy(id) = read.export { Some(id) } else { None });
         let (token, extents) = (self.tokens, read.wants == Wants::Extents);
@@ -371,22 +380,25 @@ impl Reads {
                     self.answers.push(answer);
                     continue;
                 };
-                self.ahead.extend(read.origin.client().filter(|_| is_newer));
+                self.gathered.entry(answer.token).and_modify(|it| it.may_be_newer |= is_newer);
             }
             self.gather(out, answer);
         }
     }
 
-    fn gather(&mut self, out: &mut Out, PeersAnswer { token, result, .. }: PeersAnswer) {
+    fn gather(&mut self, out: &mut Out, PeersAnswer { token, mut result, .. }: PeersAnswer) {
         let (read, mut gathered) =
             self.forwarded.remove(&token).zip(self.gathered.remove(&token)).expect("it is awaited");
-        let Ok(Reply::Data(parts)) = result else { return read.reply(out, result, false) };
-        gathered.bytes += read.piece(&gathered).1;
-        gathered.parts.extend(parts);
-        if gathered.bytes == read.length {
-            return read.reply(out, Ok(Reply::Data(gathered.parts)), false);
+        if let Ok(Reply::Data(parts)) = &mut result {
+            gathered.bytes += gathered.asked_bytes;
+            gathered.parts.append(parts);
+            if gathered.bytes < read.length {
+                return self.forward_piece(out, read, gathered);
+            }
+            *parts = gathered.parts;
         }
-        self.forward_piece(out, read, gathered);
+        self.ahead.extend(read.origin.client().filter(|_| gathered.may_be_newer && result.is_ok()));
+        read.reply(out, result, false);
     }
 
     /// False if that makes more generations than any one session writes in.

@@ -78,6 +78,7 @@ struct Debts {
 struct Limits {
     link: Duration,
     peer: Duration,
+    without_leniency: Duration,
 }
 
 /// The longest of late.
@@ -196,6 +197,7 @@ impl Impatience {
         self.limits = Limits {
             link: periods.for_link().max(for_kernel) + distance,
             peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer) + distance,
+            without_leniency: periods.for_peer().max(for_peer) + distance,
         };
     }
 
@@ -284,6 +286,19 @@ impl Impatience {
     /// How long the peer may stand still, as things are.
     pub(crate) fn for_peer(&self) -> Duration {
         self.limits.peer
+    }
+
+    pub(crate) fn without_leniency(&self) -> Duration {
+        self.limits.without_leniency
+    }
+
+    pub(crate) fn is_lenient(&self) -> bool {
+        self.relapses.leniency() > 1
+    }
+
+    /// Its disk stalls without a feed too, so leniency would only hold the clients up.
+    pub(crate) fn peer_limps(&mut self) {
+        self.relapses.forget_late_starts();
     }
 
     /// For a feed that has yet to start.

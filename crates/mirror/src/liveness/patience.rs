@@ -87,7 +87,7 @@ pub(crate) struct Situation {
     pub(crate) is_own_fault: bool,
     /// It could not serve current data alone.
     pub(crate) needs_peer: bool,
-    /// The link's shortest round trip, if to leave would make a divergence. Otherwise zero.
+    /// The link's round trip, if to leave would make a divergence. Otherwise zero.
     pub(crate) excused_distance: Duration,
 }
 
@@ -248,6 +248,10 @@ impl Patience {
     /// When its last rest ends, if it has given up more than once in a row, and no try has gone well since.
     pub(crate) fn rest_after_relapse(&self) -> Option<Duration> {
         self.rest.filter(|&(times, _)| times > 1 && !self.has_recovered).map(|(_, until)| until)
+    }
+
+    pub(crate) fn is_in_debt(&self, periods: Periods) -> bool {
+        self.account.debt > periods.lease()
     }
 
     pub(crate) fn peer_lags(&self, now: Duration) -> bool {

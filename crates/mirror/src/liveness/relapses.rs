@@ -78,6 +78,10 @@ impl Relapses {
         self.worries.0 >= WORRYING && now < self.worries.1
     }
 
+    pub(super) fn forget_late_starts(&mut self) {
+        self.late_starts = 0;
+    }
+
     /// How many times its usual patience the peer gets.
     pub(super) fn leniency(&self) -> u32 {
         if self.late_starts >= LENIENT_AFTER && self.late_starts.is_power_of_two() {

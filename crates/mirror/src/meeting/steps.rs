@@ -147,7 +147,8 @@ impl Meeting {
         }
         if self.hello_at.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
             let program = Program::ours(&versions.config().release);
-            let (hello, linked_at_micros) = (to_tagged(&self.ours), Some(micros(self.began)));
+            let (hello, linked_at_micros) =
+                (to_tagged(&self.ours), self.had_volume.then(|| micros(self.began)));
             out.send(Lane::Control, Box::new(Greeting { program, hello, linked_at_micros }));
         }
         if self.standing.is_some() {

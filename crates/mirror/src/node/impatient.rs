@@ -101,9 +101,18 @@ impl Node {
             session.peer_is_impatient().unwrap_or(self.memory.peer_is_impatient);
         self.standstill.peers_patience =
             session.peers_patience().or(self.standstill.peers_patience);
+        session.doubts_distance = !self.parts.hold.is_exclusive()
+            && self.patience.is_in_debt(self.parts.versions.config().periods());
         let is_impatient = self.memory.is_impatient;
-        let is_resting =
-            is_impatient && session.may_put_off_feed() && self.impatience.puts_off_feed(now);
+        let may_rest = is_impatient && session.may_put_off_feed();
+        let mut is_resting = may_rest && self.impatience.puts_off_feed(now);
+        if may_rest && self.impatience.is_lenient() {
+            match session.watch_peers_disk(&self.parts.out, self.impatience.without_leniency()) {
+                None => is_resting = true,
+                Some(false) => self.impatience.peer_limps(),
+                Some(true) => {}
+            }
+        }
         (session.is_impatient, session.is_resting) = (is_impatient, is_resting);
     }
 

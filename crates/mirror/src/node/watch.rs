@@ -158,6 +158,8 @@ impl Node {
         let would_diverge = !hold.is_exclusive()
             && self.memory.writers.may_include_theirs(now)
             && session.is_some_and(|it| !it.is_diverged());
+        reads.round_trip = self.carriage.round_trip();
+        let distance = session.map(Session::round_trip).unwrap_or_default().max(reads.round_trip);
         let situation = Situation {
             limit,
             writes: writes.progress(versions, self.patience.holds_writes),
@@ -173,7 +175,7 @@ impl Node {
             // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
             is_own_fault: versions.ledger().empty || now <= self.timers.stalled_at,
             needs_peer: !can_serve_alone || session.is_some_and(Session::serves_through_peer),
-            excused_distance: self.carriage.round_trip() * u32::from(would_diverge),
+            excused_distance: distance * u32::from(would_diverge),
         };
         self.memory.write_waits_since = situation.writes.waiting.map(|it| it.since);
         // It keeps the link until it may write alone. A new meeting would hold the writes up all over

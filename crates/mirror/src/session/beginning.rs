@@ -52,6 +52,7 @@ impl Session {
                 || ours.fitness.is_new()
                 || !parts.versions.is_durable(parts.versions.last_switch());
             parts.reads.follow(&met.peers_tip, lacks_some);
+            parts.versions.followed = met.peers_tip.clone();
         }
         if leads {
             parts.close_clients(parts.reads.ahead_of(&parts.versions, parts.versions.tip()));
@@ -114,6 +115,8 @@ impl Session {
             surroundings: Surroundings::begin(&mut parts.versions, &parts.out),
             leaving: Leaving::default(),
             recording: Recording::default(),
+            doubts_distance: false,
+            echo: Default::default(),
             disk_proof: Default::default(),
             is_impatient: false,
             is_resting: false,

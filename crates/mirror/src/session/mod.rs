@@ -20,6 +20,7 @@ mod copies;
 mod deciding;
 mod decision;
 mod disk_proof;
+mod echo;
 mod giving_up;
 mod growth;
 mod holding;

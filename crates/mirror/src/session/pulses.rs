@@ -8,9 +8,10 @@ use super::state::Session;
 use crate::api::Lane;
 use crate::feed::Inbound;
 use crate::liveness::{Periods, Word};
+use crate::out::Out;
 use crate::parts::Parts;
 use crate::versions::Versions;
-use crate::wire::{Message, Pulse, micros};
+use crate::wire::{ClientMessage, Message, Pulse, micros};
 
 impl Session {
     pub(super) fn send_pulse(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
@@ -36,8 +37,10 @@ impl Session {
             wants_feed: self.holds_clients(versions) && parts.writes.oldest_queued().is_some(),
             at_micros: Some(micros(parts.out.now)),
             short_peer_patience_micros: versions.config().periods().short_for_peer().map(micros),
-            asks_for_commit: self.disk_proof.asked,
+            asks_for_commit: self.disk_proof.question(),
             has_committed_for,
+            echo_micros: self.echo.answer(parts.out.now),
+            wants_echo: self.echo.is_wanted(parts.out.now, self.doubts_distance).then_some(true),
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {
@@ -45,6 +48,7 @@ impl Session {
                 received_bytes: pulse.received_bytes,
                 used_bytes: pulse.used_bytes,
                 at_micros: pulse.at_micros,
+                echo_micros: pulse.echo_micros,
                 ..last
             } != pulse
         });
@@ -57,6 +61,19 @@ impl Session {
     /// See [`DiskProof::ask`](super::disk_proof::DiskProof::ask).
     pub(crate) fn ask_for_commit(&mut self, now: Duration, is_wanted: bool) -> bool {
         self.disk_proof.ask(now, is_wanted, self.peers_pulse)
+    }
+
+    /// See [`DiskProof::watch`](super::disk_proof::DiskProof::watch).
+    pub(crate) fn watch_peers_disk(&mut self, out: &Out, limit: Duration) -> Option<bool> {
+        // A release that lacks this message makes no commit on request either.
+        match out.peer_knows(&ClientMessage::Dated { token: 0, at_micros: 0 }.into()) {
+            true => self.disk_proof.watch(out.now, limit, self.peers_pulse),
+            false => Some(true),
+        }
+    }
+
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.echo.round_trip
     }
 
     /// With the snapshots, which no turn looks at unless one is lacking.

@@ -16,7 +16,7 @@ pub(crate) struct Greeting {
     /// See `meeting::hello`. It is read only if the two programs share a protocol.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub(crate) hello: Vec<u8>,
-    /// When the sender got this link, by its own clock. See `writes::dating`.
+    /// When the sender got this link, by its own clock, unless it is new. See `writes::dating`.
     #[n(2)]
     pub(crate) linked_at_micros: Option<u64>,
 }

@@ -54,6 +54,11 @@ pub(crate) struct Pulse {
     pub(crate) asks_for_commit: Option<u64>,
     #[n(14)]
     pub(crate) has_committed_for: Option<u64>,
+    /// See `session::echo`.
+    #[n(15)]
+    pub(crate) echo_micros: Option<u64>,
+    #[n(16)]
+    pub(crate) wants_echo: Option<bool>,
 }
 
 /// It is answered at once, with a heartbeat.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use twinvol_store::{Block, Room};
 
+use super::dating::Clocks;
 use super::edges::{Edges, Needs};
 use super::late::Judgement;
 use super::state::{Applied, Writes};
@@ -139,21 +140,23 @@ impl Writes {
             if write.origin.client().is_some() && !write.is_again {
                 write.pieces.split(&mut write.span, longest_trim(versions));
             }
+            if matches!(judgement, Judgement::Wait) && room != Room::No {
+                write.vetting.wait(self.unseen.latest(out.now));
+            }
+            self.reserved.renew(out, &mut write, forwards);
             match judgement {
                 _ if room == Room::No => self.found_no_room(out, write),
                 Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
                 Judgement::Ask => {
                     let token = write.origin.token().expect("it was forwarded");
-                    let age =
-                        out.now.saturating_sub(self.unseen.all_begun_by(out.now, &write.vetting));
+                    let age = out.now.saturating_sub(self.last_written(&write.span.blocks()));
+                    let age = Clocks::least_for_peer(age);
                     out.send(Lane::Writes, ClientMessage::Ask { token, age_micros: micros(age) });
                     self.tokens += 1;
                     self.parked.insert(self.tokens, write);
                 }
                 Judgement::Wait => {
                     self.tokens += 1;
-                    write.vetting.wait(self.unseen.latest(out.now));
-                    self.reserve_if_contested(&write);
                     self.parked.insert(self.tokens, write);
                 }
                 Judgement::Apply if forwards => {
@@ -209,7 +212,9 @@ impl Writes {
             self.seen.filter(|_| !write.vetting.has_waited && !write.vetting.is_left_to_leader);
         write.vetting.start_afresh();
         let forwarded = Forwarded { is_late: self.is_late(&write), seen, is_trial: write.is_trial };
-        if let Some(caller) = write.caller().filter(|_| forwarded.is_late) {
+        if let Some(caller) =
+            write.caller().filter(|_| forwarded.is_late || write.vetting.is_left_to_leader)
+        {
             let at_micros = micros(self.clocks.peers_at(caller.sent_after));
             out.offer(Lane::Writes, ClientMessage::Dated { token: label.number, at_micros });
         }
@@ -300,7 +305,7 @@ impl Writes {
         {
             write.in_doubt_as = versions.write_in_doubt(change, &mut self.trials);
         }
-        let in_doubt_as = write.in_doubt_as;
+        let (in_doubt_as, is_hosting) = (write.in_doubt_as, matches!(route, Route::Alone(None)));
         let (place, write_number, write) = match (route, expanded) {
             _ if let Some(write_number) = in_doubt_as => (None, Some(write_number), Some(write)),
             // It changes nothing, so this side has not written.
@@ -341,6 +346,7 @@ impl Writes {
             .inspect(|&(label, write_number)| versions.keep_receipt(label, write_number));
         if token.is_none() {
             self.late.wrote(place, blocks.clone());
+            self.hosted.wrote(self.unseen.latest(now), blocks.clone(), is_hosting);
         } else {
             self.late.peer_wrote(blocks.clone());
         }

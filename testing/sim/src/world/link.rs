@@ -79,6 +79,8 @@ pub(super) struct Link {
     pub(super) held: [Option<LinkId>; 2],
     pub(super) last_id: LinkId,
     dial_due: bool,
+    /// What the kernels give as the shortest round trip, if that is not the truth.
+    kernels_round_trip: Option<Duration>,
 }
 
 impl Link {
@@ -134,6 +136,12 @@ impl World {
         self.setup.link_latency = typical;
     }
 
+    /// The same unknown to the kernels, as beyond a relay, or after a change of route.
+    pub fn reroute(&mut self, typical: Duration) {
+        self.link.kernels_round_trip = Some(2 * self.setup.link_latency);
+        self.set_link_latency(typical);
+    }
+
     pub fn lose_packets(&mut self, percent: u32) {
         self.trace(format_args!("the link now loses {percent}% of its packets"));
         self.disturb();
@@ -166,8 +174,8 @@ impl World {
         let has_socket = self.link.held[side.peer()] == Some(id)
             || matches!(queue.front(), Some((_, _, Packet::Open)));
         let bytes = || queue.iter().map(|(.., packet)| packet.bytes()).sum();
-        let outward =
-            tally.look(self.now, is_open && has_socket, 2 * self.setup.link_latency, bytes);
+        let round_trip = self.link.kernels_round_trip.unwrap_or(2 * self.setup.link_latency);
+        let outward = tally.look(self.now, is_open && has_socket, round_trip, bytes);
         let received_bytes = self.link.towards[side].tally.crossed_bytes(self.now);
         Some(Delivery { has_gap, received_bytes, ..outward })
     }

@@ -350,7 +350,7 @@ fn a_guests_writes_from_before_its_host_restarted_overtake_none_of_its_later_one
     pair.heal_link();
     pair.run_for(millis(3000));
     assert_eq!(write_through_a_pause(&mut pair, 1), Ok(()));
-    assert_overtaken_in_a_pause(&mut pair, 3, |pair| _ = pair.power_cycle(A));
+    assert_overtaken_in_a_pause(&mut pair, 3, |pair| pair.power_cycle(A));
 }
 
 /// N133.

@@ -389,3 +389,33 @@ fn a_long_history_does_not_keep_the_nodes_from_meeting_over_a_narrow_link() {
         assert_eq!(pair.read(B, 1), sale);
     }
 }
+
+/// T118. The leader's hello names older generations too, and those of the session crowd them out.
+#[test]
+fn a_client_that_read_through_the_peer_stays_although_the_history_is_full() {
+    for seed in 0..16 {
+        let mut setup = Setup::new(seed, Layout::dense(16));
+        setup.config.history_generations = 4;
+        let mut pair = Pair::level_with(setup);
+        pair.limit_resync(Some(0));
+        pair.break_disk(B);
+        pair.write(B, 0);
+        pair.write(A, 9);
+        assert!(pair.attach(B, false));
+        for _ in 0..3 {
+            pair.cut_link();
+            pair.write(A, 1);
+            let guests = pair.begin_write(B, 2);
+            pair.heal_link();
+            pair.wait_for(guests).unwrap();
+            pair.run_for(millis(seed % 4 * 5));
+        }
+        pair.read(B, 9);
+        let client = pair.connection(B);
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 3));
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        pair.read(B, 9);
+        assert_eq!(pair.connection(B), client);
+    }
+}

@@ -295,6 +295,19 @@ fn a_peer_that_stalls_at_the_start_of_every_feed_gets_level_all_the_same() {
     }
 }
 
+/// T49.
+#[test]
+fn a_peer_whose_disk_limps_for_a_minute_never_gets_more_time() {
+    let mut pair = selling_with(exclusive(6), A);
+    let mut till = Till::open(&mut pair, A);
+    for (hangs, time) in [(true, 2000), (false, 150)].into_iter().cycle().take(2 * 24) {
+        pair.hang_disk(B, hangs);
+        till.sell(&mut pair, time);
+    }
+    till.sell_until_level(&mut pair, 2000);
+    till.assert_waited_under(400);
+}
+
 #[test]
 fn a_peer_that_stands_still_for_200_ms_now_and_then_is_not_left() {
     for (mut pair, side) in each_seller() {

@@ -779,11 +779,45 @@ fn two_writers_do_not_diverge_over_a_sound_but_distant_link() {
     two_writers_stay_together(40);
 }
 
+#[test]
+fn two_writers_do_not_diverge_over_a_round_trip_of_200_ms() {
+    two_writers_stay_together(100);
+}
+
+/// T184.
+#[test]
+fn two_writers_do_not_diverge_when_their_link_takes_a_longer_route() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(32)));
+    pair.reroute(millis(40));
+    for sale in 0..600 {
+        pair.write(if sale % 50 == 0 { A } else { B }, sale % 32);
+        assert_eq!(pair.status(B).counters.separations_total, 0, "the pair splits");
+    }
+}
+
 /// What is left of K25.
 #[test]
 #[should_panic = "the pair splits"]
-fn two_writers_do_not_diverge_over_a_round_trip_of_200_ms() {
-    two_writers_stay_together(100);
+fn two_busy_writers_do_not_diverge_when_their_link_takes_a_longer_route() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(32)));
+    pair.write(A, 0);
+    pair.reroute(millis(80));
+    sell(&mut pair, B, 16, millis(40_000));
+    assert_eq!(pair.status(B).counters.separations_total, 0, "the pair splits");
+}
+
+/// T181.
+#[test]
+fn a_large_read_through_a_distant_peer_is_answered() {
+    let (link_latency, setup) = (millis(75), Setup::new(1, Layout::dense(8192)));
+    let mut pair = Pair::level_with(Setup { link_latency, ..setup });
+    pair.break_disk(B);
+    pair.write(B, 1);
+    pair.run_for(millis(2000));
+    let (began, read) =
+        (pair.now(), pair.start_read(B, twinvol_mirror::Export::Volume, 0..3 * 8192));
+    pair.wait_for(read).unwrap();
+    assert!(pair.now() < began + millis(6000), "it takes {:?}", pair.now() - began);
 }
 
 fn two_writers_stay_together(latency: u64) {

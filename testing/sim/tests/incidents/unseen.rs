@@ -4,7 +4,7 @@ use twinvol_mirror::{
     ClientId, Command, Export, LosersClients, RequestError, RequestId, Resolution, State,
 };
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Pair, WriteId};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{diverged_pair, filled_pair, millis};
 
@@ -298,4 +298,93 @@ fn writes_that_wait_behind_an_unseen_clients_hold_up_none_to_other_blocks() {
         pair.see_client(side, client);
         [first, behind].into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
     }
+}
+
+/// Client 1 of `side` answers each question until `request` succeeds, while each of `others` keeps a write
+/// to its block under way. Returns how many questions there were, and the longest wait of those writes.
+fn answer_until_done(
+    pair: &mut Pair,
+    side: Side,
+    request: RequestId,
+    others: &[(Side, u32)],
+) -> (u32, std::time::Duration) {
+    let (client, mut open) = (pair.connection(side).unwrap(), vec![None; others.len()]);
+    let (mut questions, mut longest, end) = (0, millis(0), pair.now() + millis(10_000));
+    Side::BOTH.into_iter().for_each(|side| pair.use_client(side, 0));
+    while pair.take_outcome(request).map(Result::unwrap).is_none() {
+        assert!(pair.now() < end, "it hangs");
+        for (open, &(side, block)) in open.iter_mut().zip(others) {
+            let (since, write) =
+                *open.get_or_insert_with(|| (pair.now(), pair.begin_write(side, block)));
+            longest = longest.max(pair.now() - since);
+            open.take_if(|_| pair.take_outcome(write).map(Result::unwrap).is_some());
+        }
+        pair.run_for(millis(1));
+        if pair.node(side).unwrap().waits_to_see(client).next().is_some() {
+            pair.see_client(side, client);
+            questions += 1;
+        }
+    }
+    open.into_iter().flatten().for_each(|(_, write)| _ = pair.wait_for(write).unwrap());
+    (questions, longest)
+}
+
+/// A trim of 25 pieces, in blocks 0 to 99. A real client can be asked four times.
+#[track_caller]
+fn assert_few_questions(side: Side, is_guest: bool, others: &[(Side, u32)]) {
+    let mut setup = Setup { link_latency: millis(8), ..Setup::new(1, Layout::dense(104)) };
+    setup.config.store.batch_entries = 1;
+    let mut pair = Pair::level_with(setup);
+    if is_guest {
+        pair.break_disk(side);
+        pair.write(side, 103);
+    }
+    pair.use_client(side, 1);
+    tcp_client(&mut pair, side);
+    let trim = pair.start_zero(side, 0..300);
+    let (questions, _) = answer_until_done(&mut pair, side, trim, others);
+    assert!(questions <= 3, "it is asked {questions} times beside {others:?}");
+}
+
+/// T183.
+#[test]
+fn a_guests_long_request_needs_few_signs_of_life_beside_its_hosts_writes() {
+    [99, 101].into_iter().for_each(|block| assert_few_questions(B, true, &[(A, block)]));
+}
+
+/// T182 and K46.
+#[test]
+fn a_long_request_needs_few_signs_of_life_whoever_writes_inside_it() {
+    for (side, inside) in
+        Side::BOTH.into_iter().flat_map(|it| [(it, [A, A]), (it, [B, B]), (it, [A, B])])
+    {
+        let others = (1..12).map(|it| (inside[it as usize % 2], 9 * it));
+        assert_few_questions(side, false, &Vec::from_iter(others.chain([(A, 101)])));
+    }
+}
+
+/// T185.
+#[test]
+fn a_followers_write_needs_no_sign_of_life_for_a_blip() {
+    let mut pair = filled_pair(1);
+    tcp_client(&mut pair, B);
+    pair.write(A, 1);
+    pair.reset_link();
+    pair.run_for(millis(1000));
+    let write = pair.begin_write(B, BLOCK);
+    assert_eq!(answer_until_done(&mut pair, B, write, &[]).0, 0);
+}
+
+/// T180.
+#[test]
+fn an_idle_clients_long_write_goes_in_pieces_although_it_has_had_to_be_seen() {
+    let link_time_per_block = std::time::Duration::from_micros(500);
+    let mut pair =
+        Pair::level_with(Setup { link_time_per_block, ..Setup::new(1, Layout::dense(404)) });
+    pair.use_client(A, 1);
+    tcp_client(&mut pair, A);
+    pair.write(B, 0);
+    let write = pair.start_write(A, 0..1200);
+    let (_, longest) = answer_until_done(&mut pair, A, write, &[(A, 401), (B, 402)]);
+    assert!(longest < millis(150), "a sale waits for {longest:?}");
 }
