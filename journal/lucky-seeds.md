@@ -25,7 +25,7 @@ In the others only the setup missed its moment. They were left as they are, so a
 
 ## Two more
 
-A few more bytes in a greeting or a pulse made these fail, so each was run with twelve seeds. Neither cause was traced, and neither test was changed. Those fields are now sent only where they are of use.
+A few more bytes in a greeting or a pulse made these fail, so each was run with twelve seeds. Neither test was changed. Those fields are now sent only where they are of use.
 
-- `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight` stays beside its link with 2 of them, and with 6 if each pulse is six bytes longer.
-- With the short patience, the last case of `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken` splits with 3. Its link carries 200 kB/s.
+- `the_peers_writes_excuse_no_narrow_way_out_with_a_dozen_writes_in_flight` stays beside its link with 2 of them, and with 6 if each pulse is six bytes longer. That was not traced.
+- With the short patience, the last case of `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken` splits with 3. Most of that was [T186](bugs/T186-a-writer-leaves-behind-its-own-ballast.md).

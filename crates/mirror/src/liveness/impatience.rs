@@ -17,7 +17,6 @@ use super::pace::Pace;
 use super::patience::{FAIR_BYTES_PER_SECOND, head_start, rounds};
 use super::periods::Periods;
 use super::relapses::Relapses;
-use super::width::WIDE_BYTES;
 use crate::api::Hindrance;
 use crate::writes::Progress;
 
@@ -107,7 +106,7 @@ pub(crate) struct Turn {
     pub(crate) has_link: bool,
     pub(crate) is_mirroring: bool,
     /// The node has filled the link itself, to measure it, and asks no more of it than that trial does.
-    pub(crate) has_ballast: bool,
+    pub(crate) rate_on_trial: Option<f64>,
 }
 
 impl Hiccups {
@@ -216,7 +215,7 @@ impl Impatience {
             self.is_broken_until = now + self.limits.link;
         }
         let fair_rate = self.pace.fair_rate();
-        let least_rate = if turn.has_ballast { WIDE_BYTES as f64 } else { FAIR_BYTES_PER_SECOND };
+        let least_rate = turn.rate_on_trial.unwrap_or(FAIR_BYTES_PER_SECOND);
         let fair_time = |bytes| time_for(bytes, fair_rate.max(least_rate));
         let after = |debt: Duration, grows: bool, by, paid| match grows {
             true => (debt + by).saturating_sub(paid),

@@ -55,6 +55,8 @@ pub(crate) struct Width {
     trial: Option<Trial>,
     /// For each probe that is under way, all that had been sent up to its end.
     probes: VecDeque<u64>,
+    /// In a span, by the trial that has sent them.
+    asked_bytes: f64,
 }
 
 #[derive(Default)]
@@ -87,6 +89,11 @@ fn ballast(bytes: u64) -> Bytes {
 }
 
 impl Trial {
+    /// The bytes that the link must carry in a span.
+    fn enough(&self) -> f64 {
+        (self.ballast_bytes as f64 * self.rounds).min(WIDE_BYTES as f64)
+    }
+
     /// An answer shows that so much has been `delivered`. Returns whether the link has passed, once known.
     fn verdict(&mut self, out: &Out, delivered: u64) -> Option<bool> {
         if !std::mem::replace(&mut self.knows_distance, true) {
@@ -97,8 +104,7 @@ impl Trial {
         let arrived = if self.is_inward { out.received_bytes } else { delivered };
         let (since, before) = *self.counts_from.get_or_insert((out.now, arrived));
         let spans = out.now.saturating_sub(since).div_duration_f64(SPAN);
-        let enough = (self.ballast_bytes as f64 * self.rounds).min(WIDE_BYTES as f64);
-        let surplus = (arrived - before) as f64 - enough * spans.max(1.0);
+        let surplus = (arrived - before) as f64 - self.enough() * spans.max(1.0);
         // Answers may come in bunches, so a close result takes longer.
         let doubt = (self.ballast_bytes * PROBES_AT_ONCE as u64) as f64;
         let is_clear = surplus >= doubt || (surplus < -doubt && spans >= 1.0);
@@ -114,6 +120,11 @@ impl Width {
     /// The writes wait behind ballast, on a link that may well be sound.
     pub(crate) fn is_to_blame(&self) -> bool {
         !self.probes.is_empty() && !self.is_narrow()
+    }
+
+    /// If so, the bytes a second that the trial asks of the link.
+    pub(crate) fn rate_on_trial(&self) -> Option<f64> {
+        self.is_to_blame().then(|| self.asked_bytes / SPAN.as_secs_f64())
     }
 
     pub(super) fn link_up(&mut self) {
@@ -164,6 +175,7 @@ impl Width {
             self.judge(out, &span);
         }
         if let Some(trial) = &self.trial {
+            self.asked_bytes = trial.enough();
             let (at_once, bytes) = if trial.knows_distance {
                 (PROBES_AT_ONCE, trial.ballast_bytes * SENT_PERCENT / 100)
             } else {

@@ -65,7 +65,7 @@ impl Node {
             last_heard: self.timers.last_heard,
             has_link: self.parts.out.link.is_some(),
             is_mirroring: session.is_some_and(Session::is_mirroring),
-            has_ballast: self.patience.width.is_to_blame(),
+            rate_on_trial: self.patience.width.rate_on_trial(),
         };
         let cause = self.impatience.is_over(&turn, periods, &mut self.carriage);
         // Its disk may have failed unnoticed, while the writes waited for the peer.
