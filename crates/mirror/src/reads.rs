@@ -386,7 +386,8 @@ impl Reads {
         }
     }
 
-    fn gather(&mut self, out: &mut Out, PeersAnswer { token, mut result, .. }: PeersAnswer) {
+    fn gather(&mut self, out: &mut Out, answer: PeersAnswer) {
+        let PeersAnswer { token, mut result, .. } = answer;
         let (read, mut gathered) =
             self.forwarded.remove(&token).zip(self.gathered.remove(&token)).expect("it is awaited");
         if let Ok(Reply::Data(parts)) = &mut result {
