@@ -71,7 +71,7 @@ def bad_input(depot):
             "this kernel has no nbd module",
         ),
         (
-            f"""modprobe nbd; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0
+            f"""modprobe nbd; udevadm settle; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0
             trap 'nbd-client -d /dev/nbd0' EXIT; {plain} /srv/depot --mkdir --format ext4""",
             "uses the volume on a",
         ),
@@ -87,7 +87,7 @@ def bad_input(depot):
 @scenario
 def move(depot, seller, standby):
     """It must leave alone a device that is in use."""
-    standby.run("modprobe nbd; nbd-client -unix /run/twinvol/depot.sock -N depot.ro /dev/nbd0")
+    standby.run("modprobe nbd; udevadm settle; nbd-client -unix /run/twinvol/depot.sock -N depot.ro /dev/nbd0")
     for asked in [seller, seller, standby, standby]:
         began, moves = time.monotonic(), len(depot.audited(seller, "move"))
         took = asked.run(f"TIMEFORMAT=%R; {{ time twinvol service move depot {standby.name} >/dev/null; }} 2>&1")
