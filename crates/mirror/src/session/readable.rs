@@ -1,7 +1,8 @@
 //! A full disk may give up its volume or its replica, since the peer has their writes. But a block may
 //! have rotted there unread, and nothing scrubs a pair that is not level. So the peer first reads its
-//! volume wherever this disk is about to drop data, and mends it from here.
+//! volume, snapshots and copies wherever this disk is about to drop data, and mends them from here.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinvol_store::{Block, BlockSet};
@@ -40,6 +41,8 @@ struct Asking {
 struct Reading {
     left: BlockSet,
     is_under_way: bool,
+    /// The blocks of that read which are the volume's, with their checksums. The answer is about those.
+    of_volume: BTreeSet<(u32, u32)>,
     is_readable: bool,
 }
 
@@ -66,11 +69,15 @@ impl Asking {
         }
         let volume = versions.volume();
         if let Some(from) = self.volume_from {
-            let Some(slice) = versions.map().slice(volume, from, BLOCKS_ASKED) else {
+            let map = versions.map();
+            let [Some(slice), Some(beside)] = [
+                map.slice(volume, from, BLOCKS_ASKED),
+                map.slice_beside_volume(from, BLOCKS_ASKED),
+            ] else {
                 return Some(BlockSet::new());
             };
             self.volume_from = slice.next;
-            return Some(slice.entries.into_iter().map(|(block, _)| block).collect());
+            return Some(slice.entries.iter().chain(&beside.entries).map(|it| it.0).collect());
         }
         // Either version may have been written since the reading began, so it ends with another look.
         if self.left.is_empty() {
@@ -142,7 +149,12 @@ impl Readable {
         match message {
             ReadableMessage::Ask(left) => {
                 require(self.reading.is_none() && versions.is_in_volume(&left))?;
-                self.reading = Some(Reading { left, is_under_way: false, is_readable: true });
+                self.reading = Some(Reading {
+                    left,
+                    is_under_way: false,
+                    of_volume: BTreeSet::new(),
+                    is_readable: true,
+                });
             }
             ReadableMessage::Answer { is_readable } => {
                 let asking = self.asking.as_mut().ok_or(LinkLoss::BadMessage)?;
@@ -204,9 +216,16 @@ impl Readable {
         let Some(reading) = self.reading.as_mut().filter(|it| !it.is_under_way) else { return };
         if !reading.left.is_empty() {
             let (blocks, volume) = (reading.left.take_front(BLOCKS_READ), versions.volume());
-            let Some(entries) = versions.map().slots_among(volume, &blocks) else {
+            let Some(views) = versions.map().load_all(blocks.ranges()) else {
                 return reading.left.union_with(&blocks);
             };
+            let slots = |version| views.iter().flat_map(move |it| it.slots(version));
+            reading.of_volume = slots(volume).map(|(block, it)| (block, it.checksum)).collect();
+            let kept = versions.catalogue().ordinary().filter_map(|it| it.version);
+            let all = kept.chain(versions.snapshot_versions()).chain([volume]);
+            let mut entries = Vec::from_iter(all.flat_map(slots));
+            entries.sort_unstable_by_key(|(block, it)| (*block, it.checksum));
+            entries.dedup();
             reading.is_under_way = !entries.is_empty();
             match reading.is_under_way {
                 true => {
@@ -225,7 +244,9 @@ impl Readable {
     pub(super) fn read(&mut self, blocks: &[Block]) {
         let Some(reading) = &mut self.reading else { return };
         reading.is_under_way = false;
-        reading.is_readable &= blocks.iter().all(|block| block.data.is_some());
+        let mut damaged = blocks.iter().filter(|it| it.data.is_none());
+        reading.is_readable &=
+            !damaged.any(|it| reading.of_volume.contains(&(it.number, it.entry.checksum)));
     }
 
     pub(super) fn end(self, out: &mut Out) {

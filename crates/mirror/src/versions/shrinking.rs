@@ -141,6 +141,10 @@ impl Versions {
 
     pub(super) fn give_up_blocks(&mut self, version: VersionId, blocks: BlockSet) {
         if !blocks.is_empty() {
+            self.space
+                .owed_to_resync
+                .iter_mut()
+                .for_each(|it| *it = it.saturating_sub(blocks.len()));
             self.share(self.volume(), version, blocks.clone());
             // Nobody asks for them any more.
             let lost = self.set(Set::Lost(version)).intersection(&blocks);

@@ -218,7 +218,7 @@ impl Versions {
     }
 
     /// Oldest first.
-    pub(super) fn snapshot_versions(&self) -> impl Iterator<Item = VersionId> {
+    pub(crate) fn snapshot_versions(&self) -> impl Iterator<Item = VersionId> {
         self.snapshots().all().iter().filter_map(Snapshot::version)
     }
 

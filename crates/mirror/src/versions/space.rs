@@ -23,6 +23,9 @@ pub(super) struct Space {
     pub(super) dropping_helps: (bool, Duration),
     /// A fetch waits until so much is free.
     pub(super) wanted_bytes: u64,
+    /// If that fetch ends in a switch: how many blocks the copies have yet to give up for it.
+    pub(super) owed_to_resync: Option<u64>,
+    pub(super) recount_at: Duration,
     /// Something found no room, and there is still none.
     pub(super) is_full: bool,
     pub(super) shrinking: BTreeMap<VersionId, Shrinking>,

@@ -22,6 +22,8 @@ const KEPT_POLLS: u64 = 16;
 /// A walk through the map reads ahead by this share of the cache.
 const READ_AHEAD_SHARE: usize = 64;
 const MOST_GUESSES: usize = 256;
+/// An older one would hide rot from whoever reads a slot to learn that it is sound.
+const OLDEST_GUESS: Duration = Duration::from_secs(1);
 
 /// While it lasts, these blocks can be looked up at once.
 #[derive(Debug)]
@@ -82,7 +84,7 @@ pub(crate) struct Cache {
     wanted: RefCell<BTreeMap<u64, Load>>,
     loads: BTreeMap<u64, Load>,
     loads_begun: u64,
-    guesses: VecDeque<(Address, Bytes)>,
+    guesses: VecDeque<(Address, Bytes, Duration)>,
     pins: Vec<Weak<Pin>>,
     polls: u64,
     next_eviction: u64,
@@ -194,7 +196,14 @@ impl Cache {
         }
     }
 
-    pub(crate) fn poll(&mut self, contents: &Contents, capacity: usize, io: &mut Io) {
+    pub(crate) fn poll(
+        &mut self,
+        now: Duration,
+        contents: &Contents,
+        capacity: usize,
+        io: &mut Io,
+    ) {
+        self.guesses.drain(..self.guesses.partition_point(|it| it.2 + OLDEST_GUESS < now));
         (self.polls, self.has_news) = (self.polls + 1, false);
         for mut load in std::mem::take(self.wanted.get_mut()).into_values() {
             if let Some(last) = load.pages.last().filter(|_| self.continues_a_walk(&load)) {
@@ -279,7 +288,8 @@ impl Cache {
                     .for_each(|it| self.insert(&segment, index, it));
             }
             let guessed = load.guesses.iter().zip(others);
-            self.guesses.extend(guessed.filter_map(|(&address, it)| Some((address, it.ok()?))));
+            self.guesses
+                .extend(guessed.filter_map(|(&address, it)| Some((address, it.ok()?, now))));
             self.guesses.drain(..self.guesses.len().saturating_sub(MOST_GUESSES));
             load.pages
                 .iter()

@@ -123,7 +123,7 @@ impl Store {
             let result = self.poll_writers(now);
             self.fail_on(result);
         }
-        self.cache.poll(&self.contents, self.tuning.paging.cached_pages, &mut self.io);
+        self.cache.poll(now, &self.contents, self.tuning.paging.cached_pages, &mut self.io);
         self.parking.poll(now, self.tuning.paging.scrub_lap, &self.contents, &mut self.io);
         let clock = |moved: Duration, waiting| if waiting { moved.min(now) } else { Duration::MAX };
         let committing = self.ticket() > self.durable()

@@ -89,7 +89,7 @@ impl Store {
     }
 
     /// Something that is under way, or that the sweep has yet to try, may free space.
-    fn is_making_room(&self) -> bool {
+    pub fn is_making_room(&self) -> bool {
         let may_free = !self.sweep.has_done_all_it_can(&self.contents)
             || self.space.is_making_room()
             || self.checkpoints.holds_zones(&self.contents, &self.commits);

@@ -263,6 +263,36 @@ fn a_block_that_has_rotted_unread_on_the_peer_is_mended_for_good_before_a_volume
     }
 }
 
+/// B has no room to catch up, and has the only sound instance of a snapshot's block 5.
+fn behind_a_peer_with_a_rotten_snapshot(seed: u64) -> (Pair, twinvol_mirror::CopyId, WriteId) {
+    let mut pair = filled_with(Setup::new(seed, Layout::dense(100)));
+    let (sale, night) = (pair.write(A, 5), crate::snapshots::take(&mut pair, A, "night"));
+    pair.split_writing(A, &Vec::from_iter(10..99), &[]);
+    crate::trim(&mut pair, A, 5);
+    pair.limit_disk(B, Some(0));
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    assert!(pair.damage_block(A, 5, true));
+    (pair, night, sale)
+}
+
+/// T162.
+#[test]
+fn a_snapshots_rotten_block_is_mended_before_a_volume_is_emptied() {
+    for (seed, is_blind) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut pair, night, sale) = behind_a_peer_with_a_rotten_snapshot(seed);
+        if is_blind {
+            pair.fail_reads_of_data(B, true);
+            assert_eq!(pair.command(B, Command::Empty).err(), Some(Refusal::PeerHasHoles));
+            pair.fail_reads_of_data(B, false);
+            pair.run_for(millis(5000));
+        }
+        pair.command(B, Command::Empty).unwrap();
+        pair.power_cycle(A);
+        assert_eq!(pair.read_copy(A, night, 5), sale);
+    }
+}
+
 #[test]
 fn the_volume_is_kept_if_that_block_cannot_be_mended_yet() {
     let (mut pair, sale) = behind_a_peer_with_unread_rot(1);

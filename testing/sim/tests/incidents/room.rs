@@ -495,6 +495,30 @@ fn a_copy_gives_up_no_rotten_block_if_the_link_is_reset_while_its_keeper_reads()
     }
 }
 
+/// T161.
+#[test]
+fn a_copy_makes_room_for_a_resync_but_only_as_much_as_helps() {
+    for (behind, helps) in [(40, true), (1000, false)] {
+        let mut setup = Setup { reserve_blocks: Some(4), ..Setup::new(1, Layout::dense(1400)) };
+        setup.config.slice_blocks = 256;
+        let mut pair = Pair::level_with(setup);
+        let rewrite = |pair: &mut Pair| (0..400).for_each(|block| _ = pair.write(A, block));
+        rewrite(&mut pair);
+        let (mut pair, copy, losers) = given_a_copy(pair);
+        rewrite(&mut pair);
+        pair.limit_disk(B, Some(0));
+        pair.run_for(millis(5000));
+        let spare = u32::try_from(pair.node(B).unwrap().spare_bytes() / 4096).unwrap();
+        pair.split_writing(A, &Vec::from_iter(400..1400.min(400 + spare + behind)), &[]);
+        pair.heal_link();
+        pair.run_for(millis(20_000));
+        let given_up = only_copy(&pair, B).unreadable_blocks;
+        assert_eq!([pair.both_are(State::Connected), given_up > 0], [helps; 2]);
+        assert!(given_up < 300, "{given_up}");
+        assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    }
+}
+
 /// T134. In a cut the keeper cannot be asked.
 #[test]
 fn a_block_that_one_node_gave_up_and_the_other_cannot_read_raises_the_alarm() {
