@@ -26,10 +26,10 @@ A node in a cut has a full disk, and is asked for a sale. All that it could drop
 | The peer is sound | Nothing is lost | The depot stops selling in a cut |
 | The peer's disk has died, or dies before there is room again | They are lost | Nothing is lost |
 
-It has heard the same in both, so it acts the same. Refusing would end this loss, and stop every depot whose two equal disks fill under a copy, with no fault at all. That was weighed and not built: the loss takes a dead disk as well, spares the loser's own blocks, and is reported.
-[S9](S09-a-waiting-copy-fills-the-disk.md) is the same choice on the node that refuses.
-An independent review found a way out of that choice: reserve the copy's room when it is made, at the `resolve`. That was not built.
-[T134](T134-a-copy-shrinks-onto-a-rotten-block.md) is open too.
+It has heard the same in both, so it acts the same. Refusing would end this loss, and stop every depot whose two equal disks fill under a copy, with no fault at all.
+Refusing was built, in `experiments/no-shrinking-in-a-cut.patch`. `a_copy_outlasts_a_full_disk_and_a_dead_one` then passes. But the second node takes 116 of 200 sales in a cut, where it took all, and `of_two_full_disks_one_keeps_the_whole_copy` fails, with ten more tests that shrink a copy in a cut. Nor does it help if the disk dies after the peer has read.
+It was left out: the loss takes a dead or damaged disk as well, spares the loser's own blocks, and is reported.
+To reserve the copy's room at the `resolve` is [no way out](K09-a-copy-stops-sales-in-a-cut.md). While the nodes are linked, [the peer reads first](T134-a-copy-shrinks-onto-a-rotten-block.md).
 
 ## Tests
 

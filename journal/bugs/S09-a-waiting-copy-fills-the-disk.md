@@ -23,7 +23,7 @@ Handing the copy over to the node with room, or else to the standby, was built (
 
 Both disks are full, and the link is cut. In one run only `a` is asked for sales, in another only `b`, and in a third both. Each node cannot tell its own run from the third. If each sold on in its own, both would in the third, and neither would keep the copy.
 So one of them must refuse sales. Which one could be chosen better than by name.
-An independent review found a way out of that choice: reserve the copy's room when it is made, at the `resolve`. That was not built.
+[K9](K09-a-copy-stops-sales-in-a-cut.md) has what was tried since.
 
 ## Tests
 

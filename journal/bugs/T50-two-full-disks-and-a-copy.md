@@ -9,8 +9,14 @@ A trim of blocks that the copy has too frees nothing on its keeper, which is K9.
 
 ## Fix
 
-None. The second node could give those blocks up and sell on, but it has fallen behind, and has no room to catch up. [T62](T62-a-full-disk-takes-no-trim.md)'s fix does not reach that, since the trim is of older data, and the keeper holds no less for it. The keeper itself [refuses](S09-a-waiting-copy-fills-the-disk.md#what-is-left). Releasing the copy brings the sales back.
+None. The second node could give those blocks up and sell on, but it has fallen behind, and has no room to catch up. [T62](T62-a-full-disk-takes-no-trim.md)'s fix does not reach that, since the trim is of older data, and the keeper holds no less for it. The keeper itself [refuses](S09-a-waiting-copy-fills-the-disk.md#what-is-left).
+[T161](T161-a-copy-makes-no-room-for-a-resync.md)'s fix does not reach it either: until the switch, the second node's old volume has the same blocks as its copy.
+Releasing the copy brings the sales back.
 
 ## Test
 
 T50 in `testing/open-bugs/scripts.txt`, expected to fail.
+
+## Cost
+
+None, since nothing was changed.
