@@ -119,12 +119,13 @@ impl dyn Keeper {
         let theirs = Vec::from_iter(peer.versions());
         self.watch_what_peer_has_shown(peer);
         let watermarks = self.watermark().union(&self.memo().peers_watermark).union(peer.watermark);
-        let gone = self.nowhere(&watermarks, &theirs);
+        let mut gone = self.nowhere(&watermarks, &theirs);
 
         let mut news = self.unaccounted(&gone);
         // The peer may have heard of more. By itself that proves nothing, since it may not yet know of a release.
         if !news.is_empty() {
-            news = self.unaccounted(&gone.union(&self.nowhere(peer.misses, &theirs)));
+            gone = gone.union(&self.nowhere(peer.misses, &theirs));
+            news = self.unaccounted(&gone);
         }
         let survives = |base: &Tip| self.nowhere(base, &theirs).is_empty();
         let (own, peers) = (self.is_outdated().then(|| self.extent()), peer.extent);
