@@ -94,3 +94,7 @@ numbers are those of `crates/drill/PROMISES.md`.
 - Five more bugs were planted once, to test the new incidents for the design's rules: the shorter log wins, blocks
   in flight do not go first, fetches use the bulk lane, the resync never yields, and a restart keeps its generation.
   Each failed the incident that was written for it.
+
+## With 154 bugs
+
+At 6c4d0e65 all were caught, 54 of them by a named test. The script had stopped working, since a test of the stories reads a page that it did not copy. Its control then found [T177](bugs/T177-a-second-loss-hides-under-the-first.md).
