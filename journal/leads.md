@@ -28,7 +28,6 @@ From reading the core:
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
 - A repair is not read back.
 - In one run on a full XFS that never became level, `empty` was refused too.
-- `a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart` passed on 0.2.0 in one run, so it may not show T45.
 - `nbdfuse` once ended on its own assertion, `in_flight >= 1`, which could fail a test.
 - After promotions, the two nodes' counts in `diff` can disagree.
 - `empty` sometimes says that the volume would not fit, 15 s after the peer has freed enough.

@@ -17,7 +17,8 @@ On a full file system one block is punched first. If that is refused, the other 
 
 ## Test
 
-`room_that_the_file_system_will_not_take_back_stays_in_use`.
+`room_that_the_file_system_will_not_take_back_stays_in_use`, and with real processes `a_full_xfs_keeps_the_room_that_a_trim_has_made`.
+[T152](T152-a-full-xfs-still-loses-room.md) has since widened the fix.
 
 ## Cost
 

@@ -162,6 +162,27 @@ fn a_full_xfs_disk_takes_the_room_that_it_shows_after_a_restart() {
     takes_the_room_that_it_shows_after_a_restart(&Mount::small_xfs(448 * MIB), 1500);
 }
 
+/// T45. An XFS without a free block refuses even to punch.
+#[test]
+fn a_full_xfs_keeps_the_room_that_a_trim_has_made() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(512 * MIB);
+    let pair = alone_on(&disk, |_| {});
+    let sell = |mebibytes| {
+        let (mut client, sale) = (pair.a.client(), vec![1; 1 << 20]);
+        (0..mebibytes).try_for_each(|at| client.write(at * MIB, &sale))
+    };
+    sell(200).unwrap();
+    pair.a.stop();
+    disk.overfill();
+    pair.a.start();
+    pair.a.client().trim(0, 512 << 20).unwrap();
+    pair.a.wait_until("the trim has freed its room", 3 * PATIENCE, |it| it["used_bytes"] == 0);
+    // After a small first refusal, it waits so long to give back the rest.
+    std::thread::sleep(Duration::from_secs(62));
+    sell(150).unwrap();
+}
+
 #[test]
 fn a_btrfs_disk_that_has_been_full_takes_writes_again() {
     wait_for_turn();

@@ -188,6 +188,23 @@ impl Mount {
         run(tied_command("dd").args(dd)).refused();
     }
 
+    /// Leaves an XFS not one block. The ballast is written here and there.
+    /// For those extents XFS draws on its reserve.
+    pub(crate) fn overfill(&self) {
+        use std::os::unix::fs::FileExt;
+        let ballast = fs::File::create(self.join("ballast")).unwrap();
+        let take = |bytes| {
+            let end = ballast.metadata().unwrap().len();
+            rustix::fs::fallocate(&ballast, rustix::fs::FallocateFlags::empty(), end, bytes).is_ok()
+        };
+        (12..30).rev().for_each(|power| while take(1 << power) {});
+        (0..3000).for_each(|at| ballast.write_all_at(&[1; 4096], at * 8192).unwrap());
+        ballast.sync_all().unwrap();
+        // What this borrows goes back to that reserve, so that no free block is left.
+        let punch = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+        assert!((0..1000).any(|_| rustix::fs::fallocate(&ballast, punch, 1 << 40, 4096).is_err()));
+    }
+
     /// The kernel closes io_uring's files a little after their process has let go of them.
     fn unmount(&self) -> bool {
         let unmount = || run(tied_command("umount").arg(self.mount_point.path())).succeeded();

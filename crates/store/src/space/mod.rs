@@ -218,6 +218,11 @@ impl Space {
         self.pools[index_of(pool)].refused.is_some()
     }
 
+    /// What it has to spare cannot become room for another pool.
+    pub(crate) fn cannot_give_way(&self, pool: File) -> bool {
+        !self.pools[index_of(pool)].can_punch
+    }
+
     pub(crate) fn is_growing(&self, pool: File) -> bool {
         self.pools[index_of(pool)].is_growing()
     }
@@ -295,12 +300,10 @@ impl Space {
                 && let (file, units) = self.take_surplus(file)
                 && !units.is_empty()
             {
-                // What comes back counts as room, so it must be something that writes can use.
-                let has_trial = self.is_disk_full && SLOT_FILES.contains(&file) && !is_tight;
                 let task = Task::release(
                     file,
                     units.clone(),
-                    (commits.end.block + 1, has_trial),
+                    (commits.end.block + 1, self.is_disk_full),
                     contents.geometry(),
                 );
                 self.pools[index].tasks.push_back(task);

@@ -23,8 +23,9 @@ enum Kind {
     /// It waits until this position is vouched for.
     Release {
         logged: u64,
-        /// No punch has touched any unit but the first.
+        /// No punch has touched the units of its remaining steps.
         is_intact: bool,
+        unit_bytes: u64,
     },
     Refill(Range<u64>),
 }
@@ -74,17 +75,26 @@ impl Task {
         Task { kind: Kind::Growth { is_least }, file, units, steps }
     }
 
-    /// A refused punch may have been made in part. So with a *trial*, one block goes first.
+    /// A refused punch may have been made in part. So if it `is_careful`, it begins with one unit, and
+    /// never risks more than it has freed.
     pub(super) fn release(
         file: File,
         units: BlockSet,
-        (logged, has_trial): (u64, bool),
+        (logged, is_careful): (u64, bool),
         geometry: Geometry,
     ) -> Task {
-        let extents = |most| extents(&units, geometry.unit_blocks(file), most);
-        let extents = extents(1).take(has_trial.into()).chain(extents(MAX_STEP_BLOCKS));
-        let steps = extents.map(|(offset, bytes)| Op::Punch { file, offset, bytes }).collect();
-        let kind = Kind::Release { logged, is_intact: has_trial };
+        let (mut left, mut steps) = (units.clone(), VecDeque::new());
+        while !left.is_empty() {
+            let count = if is_careful { (units.len() - left.len()).max(1) } else { left.len() };
+            let piece = super::take_first(&mut left, count);
+            let extents = extents(&piece, geometry.unit_blocks(file), MAX_STEP_BLOCKS);
+            steps.extend(extents.map(|(offset, bytes)| Op::Punch { file, offset, bytes }));
+        }
+        let kind = Kind::Release {
+            logged,
+            is_intact: is_careful,
+            unit_bytes: crate::offset_of(geometry.unit_blocks(file)),
+        };
         Task { kind, file, units, steps }
     }
 }
@@ -100,7 +110,7 @@ pub(super) struct Pool {
     pub(super) refused: Option<Duration>,
     pub(super) just_refused: bool,
     /// Its need is known, and no punch has failed of late.
-    can_punch: bool,
+    pub(super) can_punch: bool,
     next_punch: Duration,
     /// It doubles with each refusal, since each costs a unit.
     punch_pause: Duration,
@@ -221,11 +231,10 @@ impl Pool {
     pub(super) fn complete(&mut self, now: Duration, had_room: bool) -> bool {
         self.is_busy = false;
         if had_room {
-            if let Some(Task { kind: Kind::Release { is_intact, .. }, .. }) = self.tasks.front_mut()
-            {
-                (*is_intact, self.punch_pause) = (false, Duration::ZERO);
-            }
             let (is_growing, is_releasing) = (self.is_growing(), self.is_releasing());
+            if is_releasing {
+                self.punch_pause = Duration::ZERO;
+            }
             return self.tasks.pop_front_if(|it| !is_growing && it.steps.is_empty()).is_some()
                 && is_releasing;
         }
@@ -235,12 +244,12 @@ impl Pool {
                 (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true)
             }
             Kind::Growth { is_least: false } => self.cautious = Some(now + 4 * RETRY_AFTER),
-            Kind::Release { is_intact, .. } => {
+            Kind::Release { is_intact, unit_bytes, .. } => {
                 self.punch_pause = (2 * self.punch_pause).max(PUNCH_AGAIN_AFTER);
                 (self.can_punch, self.next_punch) = (false, now + self.punch_pause);
-                // All but the first come back as a finished growth: a full XFS would not reserve them again.
-                task.units.take_first(1);
-                if is_intact && !task.units.is_empty() {
+                // The rest come back as a finished growth: a full XFS would not reserve them again.
+                if is_intact && let Some(Op::Punch { offset, .. }) = task.steps.front() {
+                    task.units.remove_range(0..crate::entry::narrow(offset.div_ceil(unit_bytes)));
                     let (kind, steps) = (Kind::Growth { is_least: true }, VecDeque::new());
                     self.tasks.push_front(Task { kind, steps, ..task });
                 }

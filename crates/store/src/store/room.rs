@@ -151,7 +151,11 @@ impl Store {
         let (paging, slack) = (&self.tuning.paging, self.slack_zones() + 1);
         let kept =
             paging.min_log_blocks.max(paging.record_reserve_blocks + slack * self.zone_blocks());
-        (slots + self.log_size().reserved.saturating_sub(kept)) * BLOCK_BYTES as u64
+        let is_other_refused = [File::Map, File::Log].iter().any(|&it| self.space.is_refused(it));
+        let slots =
+            if is_other_refused && self.space.cannot_give_way(File::Blocks) { 0 } else { slots };
+        let log = if self.space.cannot_give_way(File::Log) { 0 } else { self.log_size().reserved };
+        (slots + log.saturating_sub(kept)) * BLOCK_BYTES as u64
     }
 
     /// The file system has so much left. The log takes no more than a fifth of that to absorb a burst,

@@ -63,6 +63,21 @@ fn room_that_the_file_system_will_not_take_back_stays_in_use() {
     assert!(free + 10 > blocks.into(), "{free} of {blocks} are left");
 }
 
+/// T152. The slots then have to give way.
+#[test]
+fn that_room_stays_too_while_the_log_lacks_some() {
+    let mut rig = Rig::new(1 << 30, Tuning { growth_blocks: 1000, ..Tuning::tiny() });
+    (0..3000).for_each(|block| rig.write([(block, 1)]));
+    rig.pass(Duration::from_secs(70));
+    (rig.disk.capacity, rig.disk.cannot_punch) = (Some(rig.disk.allocated()), true);
+    rig.store.disk_has_room_for(0);
+    let slots = rig.store.contents.reserved.slots();
+    assert!(!rig.has_room(400));
+    trim(&mut rig, 0..3000);
+    rig.pass(Duration::from_secs(70));
+    assert!(rig.store.contents.reserved.slots() + 10 > slots);
+}
+
 #[test]
 fn a_full_disk_with_slots_to_spare_takes_no_block_that_its_map_has_no_room_for() {
     let mut rig = Rig::new(1 << 30, Tuning { growth_blocks: 4000, ..Tuning::tiny() });
