@@ -18,7 +18,7 @@ From reading the operator's tools:
 
 From reading the core:
 
-- `Needs::to_keep` and `repairs.rs` identify a block by its 32-bit checksum alone.
+- `Needs::to_keep` and `repairs.rs` identify a block by its 32-bit checksum alone. Both do so only for a block that cannot be read, where G47 allows one error in four billion. A wider checksum needs a new format.
 - `hold/layout.rs` takes an unreadable block 0 for no file system, and knows neither md RAID nor bcachefs.
 
 ## From the tests of the later fixes
@@ -26,7 +26,6 @@ From reading the core:
 - Fences go by the process id, so a forked worker may get back in.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone.
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
-- A repair is not read back.
 - In one run on a full XFS that never became level, `empty` was refused too.
 - `nbdfuse` once ended on its own assertion, `in_flight >= 1`, which could fail a test.
 - After promotions, the two nodes' counts in `diff` can disagree.

@@ -1,6 +1,6 @@
 //! Sectors at the log's end that a start cannot read. A power loss may have torn them, or they may hold a sale.
 
-use twinvol_mirror::{Command, Export, State};
+use twinvol_mirror::{Answer, Command, Export, State};
 use twinvol_sim::Side::{A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -302,4 +302,17 @@ fn mend_disks(pair: &mut Pair) {
     pair.fail_disk(A, None);
     pair.limit_disk(A, None);
     pair.hang_memo(A, false);
+}
+
+/// T153. The disk takes the write, and still cannot read that sector.
+#[test]
+fn verify_does_not_pass_a_block_whose_repair_cannot_be_read() {
+    let (mut pair, _) = alone(0, false);
+    pair.heal_until(State::Connected);
+    let data = pair.last_logged_data(A).unwrap();
+    pair.fail_reads_in_log(A, data, 1);
+    let Ok(Answer::Verified(found)) = pair.command(A, Command::Verify(0..u32::MAX)) else {
+        panic!("it ends")
+    };
+    assert_eq!([found.repaired_blocks, found.differing_blocks], [0, 1]);
 }
