@@ -26,6 +26,8 @@ and all after them was read. `attach` goes on only if it finds the last commit t
 The same mistake was in three more places. A torn commit before the unreadable one, or any commit that was put back,
 made the start forget the error. And [T5's fix](T05-a-torn-sector-costs-the-older-block.md) dropped a commit with unreadable data
 although it held a snapshot, or a sale in the replica. That is now kept, and its block repaired.
+Seed 17000000002406 then kept a torn commit, since only the last of its twelve reads had counted, and that one had failed.
+Any wrong bytes count now (`wrong_bytes_show_a_torn_commit`).
 
 ## What else was weighed
 

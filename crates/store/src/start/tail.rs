@@ -249,9 +249,11 @@ impl<'a> Reader<'a> {
                         .as_ref()
                         .is_ok_and(|it| checksum(written.block, it) == written.checksum)
             };
-            let mut ahead = Some(found);
-            let found =
-                reread(|| ahead.take().unwrap_or_else(|| self.read_anew(address)), is_right);
+            let (mut ahead, mut was_read) = (Some(found), false);
+            let read = || {
+                ahead.take().unwrap_or_else(|| self.read_anew(address)).inspect(|_| was_read = true)
+            };
+            let found = reread(read, is_right);
             if !is_right(&found) {
                 damaged.push((
                     written.block,
@@ -261,7 +263,7 @@ impl<'a> Reader<'a> {
                         left_at: None,
                     },
                 ));
-                may_be_torn |= found.is_ok();
+                may_be_torn |= was_read;
             } else if matches!(change, Change::Put(..)) && found.is_ok_and(|it| is_zero(&it)) {
                 zeros.push(address);
             }

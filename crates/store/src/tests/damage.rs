@@ -409,6 +409,19 @@ fn read_errors_that_pass_never_make_a_start_drop_a_commit() {
     }
 }
 
+/// T116.
+#[test]
+fn wrong_bytes_show_a_torn_commit_although_later_reads_fail() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    (1..3).for_each(|value| rig.write([(0, value)]));
+    let last = rig.store.contents.recent.zones.address(rig.store.commits.durable_end.block - 1);
+    rig.disk.flip(last.unwrap(), &mut rig.rng);
+    for first in 0..60 {
+        let found = crate::recover(&mut Blinking(rig.disk.clone(), first..first + 1, 0)).unwrap();
+        assert_eq!(value_in(&found.contents, &mut rig.disk, found.contents.volume(), 0), Some(1));
+    }
+}
+
 /// Every third read gives zeros.
 struct Lying(Chaos, u32);
 
