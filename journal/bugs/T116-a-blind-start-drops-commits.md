@@ -1,6 +1,6 @@
 # T116: A start during read errors drops commits that no memo names
 
-Status: fixed
+Status: open in part
 Found by: fresh schedules with bad reads: seeds 17001203450435, 17001203450808 and 17001203451307, and with `--restores` 17001203460906 and 17001300002422. It has not been tried on real daemons.
 
 ## How it showed
@@ -25,9 +25,15 @@ and all after them was read. `attach` goes on only if it finds the last commit t
 
 The same mistake was in three more places. A torn commit before the unreadable one, or any commit that was put back,
 made the start forget the error. And [T5's fix](T05-a-torn-sector-costs-the-older-block.md) dropped a commit with unreadable data
-although it held a snapshot, or a sale in the replica. That is now kept, and its block repaired.
+although it held a snapshot, or a sale in the replica. That is now kept, unless the block is the volume's.
 Seed 17000000002406 then kept a torn commit, since only the last of its twelve reads had counted, and that one had failed.
 Any wrong bytes count now (`wrong_bytes_show_a_torn_commit`).
+
+## What is left
+
+A commit with an unreadable, unanswered write of the volume is still dropped whole. Keeping it was tried, and caused
+[T154](T154-a-kept-commit-costs-the-older-block.md). To keep all but that write, a start would have to put the older block into each
+version of that commit before it vouches for it. `a_snapshot_outlasts_an_unreadable_write_in_its_commit` is expected to fail.
 
 ## What else was weighed
 

@@ -18,6 +18,8 @@ Its tests had one version, and no growth.
 The later commits show what the frame must have held (`start/patching.rs`). It made as many versions as they name too early.
 The volume is the version that lone or mirrored writes go to, and it is as long as they reach.
 A lost visit of the sweep could make all later ones of its blocks unfit too. Those now replace what they overlap.
+An independent test then found zeros for an earlier cut's sales: the frame had cleared their marks, from which a later
+resync took its unknown blocks. So a salvage believes no such set (`a_salvage_has_the_sales_of_an_earlier_cut`).
 
 A disk counts as never filled if its last readable note says so, and no later commit writes or replaces its volume.
 Going by the notes before the ruined frame was tried first: that frame may be the one that called it filled.
@@ -29,4 +31,4 @@ Going by the notes before the ruined frame was tried first: that frame may be th
 
 ## Cost
 
-Such an export needs a new name. It still lacks what the frame itself did, which may be an import, a promotion or a growth.
+Such an export needs a new name. It still lacks what the frame itself did, which may be an import, a merge, a promotion or a growth.

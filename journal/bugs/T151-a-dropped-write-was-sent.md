@@ -20,7 +20,8 @@ again cost the older sale under it, which is worse. The meeting would have to le
 
 ## Test
 
-`an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` is expected to fail.
+`an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` is expected to fail. Since later changes to
+the meeting, the first fault that it shows is a needless partial copy on the peer.
 
 ## Cost
 

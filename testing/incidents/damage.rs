@@ -286,6 +286,10 @@ fn a_salvage_has_the_sales_after_a_ruined_snapshot_or_switch() {
     pair.b.start();
     pair.wait_for("connected");
     (0..2).for_each(|_| pair.a.client().write(0, &[1; 4096]).unwrap());
+    assert_each_salvage_has_the_first_block(&pair);
+}
+
+fn assert_each_salvage_has_the_first_block(pair: &Pair) {
     pair.b.stop();
     pair.a.stop();
     let image = pair.scratch().join("salvage.img");
@@ -295,6 +299,19 @@ fn a_salvage_has_the_sales_after_a_ruined_snapshot_or_switch() {
         File::open(&image).unwrap().read_exact_at(&mut sale, 0).unwrap();
         assert!(sale == [1; 4096], "the image lacks the sale");
     });
+}
+
+/// T141. The ruined frame may be the one that has cleared their marks.
+#[test]
+fn a_salvage_has_the_sales_of_an_earlier_cut() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    for (seller, other, offset) in [(&pair.b, &pair.a, 0), (&pair.a, &pair.b, BLOCK)] {
+        other.stop();
+        (0..2).for_each(|_| seller.client().write(offset, &[1; 4096]).unwrap());
+        other.start();
+        pair.wait_for("connected");
+    }
+    assert_each_salvage_has_the_first_block(&pair);
 }
 
 /// T141.

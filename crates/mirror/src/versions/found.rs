@@ -8,7 +8,7 @@ use twinvol_store::{Contents, OpenError, Recovered, older};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
-use super::last_commits::{differs_only_in_volume, has_all_answered};
+use super::last_commits::{has_all_answered, is_better_without};
 use super::notes::{self, AUDIT, GENERATIONS, KEY, LEDGER, Ledger, MEMO, PROGRESS};
 use super::older::OlderStore;
 use super::progress::Progress;
@@ -69,7 +69,7 @@ pub(super) fn recover_store(
         let is_all_back =
             without.commits + without.put_back >= recovered.commits + recovered.put_back;
         if is_all_back
-            || (differs_only_in_volume(&recovered, &without)?
+            || (is_better_without(disk, &recovered, &without)?
                 && has_all_answered(copy, &without, recovered.doubts.unreadable_end.is_none())?)
         {
             return Ok(without);

@@ -5,7 +5,8 @@
 
 use bytes::Bytes;
 use twinvol_memo::Memo;
-use twinvol_store::{OpenError, Record, Recovered};
+use twinvol_store::disk::Disk;
+use twinvol_store::{Block, OpenError, Record, Recovered};
 
 use super::found::{Found, memo_in_store};
 use super::notes::VOUCHER;
@@ -53,16 +54,23 @@ pub(super) fn check_end(durable: Option<u64>, store: &Recovered) -> Result<(), O
     }
 }
 
-/// Whether the commits that only `with` has hold no new version, and no write of the peer's replica.
-pub(super) fn differs_only_in_volume(
+/// Whether to drop the commits that only `with` has, given that they hold no answered write. A new version or
+/// a write of the replica may have been answered too, and is kept unless that could cost a block of the volume.
+pub(super) fn is_better_without(
+    disk: &mut dyn Disk,
     with: &Recovered,
     without: &Recovered,
 ) -> Result<bool, OpenError> {
+    let is_in_volume = |it: &Block| {
+        let view = with.contents.load_now(disk, it.number..it.number + 1);
+        view.entry(with.contents.volume(), it.number)
+            .is_some_and(|own| own.checksum == it.entry.checksum)
+    };
     let rest = |it: &Recovered| -> Result<_, OpenError> {
         let replica = Found::in_store(&it.contents, it.volume_blocks())?.progress.replica;
         Ok((it.contents.volume(), it.contents.versions(), replica.map(|it| it.tip)))
     };
-    Ok(rest(with)? == rest(without)?)
+    Ok(with.damaged.iter().any(is_in_volume) || rest(with)? == rest(without)?)
 }
 
 impl Versions {
@@ -90,7 +98,7 @@ impl Versions {
 
 #[cfg(test)]
 mod tests {
-    use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+    use twinvol_store::disk::{DiskError, File, Op, Outcome};
     use twinvol_store::{Scratch, Tuning};
 
     use super::*;

@@ -35,7 +35,8 @@ impl Patcher {
     pub(super) fn finish(mut self) -> Contents {
         self.unknown.subtract(&self.written);
         self.unknown.remove_range(self.contents.volume_blocks..u32::MAX);
-        self.contents.sets.get_mut(Set::Unknown(self.contents.volume())).union_with(&self.unknown);
+        // Sets are made from one another, so a gap spoils them all.
+        *self.contents.sets.get_mut(Set::Unknown(self.contents.volume())) = self.unknown;
         self.contents
     }
 

@@ -137,9 +137,46 @@ fn a_blind_start_leaves_a_log_that_the_next_can_read() {
     }
 }
 
+/// A loses power after one commit with a snapshot and an unanswered overwrite. Returns the page of its data.
+fn overwrite_beside_a_snapshot(pair: &mut Pair, is_answered: bool) -> usize {
+    let end = pair.last_logged_data(A);
+    pair.hang_memo(A, true);
+    pair.begin_write(A, 0);
+    if is_answered {
+        pair.command(A, Command::Snapshot("mon".into())).unwrap();
+    } else {
+        pair.start_command(A, Command::Snapshot("mon".into()));
+        pair.until(|world| world.last_logged_data(A) != end);
+    }
+    pair.lose_power(A);
+    pair.hang_memo(A, false);
+    pair.last_logged_data(A).unwrap()
+}
+
+/// T154.
+#[test]
+fn a_torn_sector_costs_no_older_sale_beside_a_snapshot() {
+    let (mut pair, older) = alone(0, false);
+    let data = overwrite_beside_a_snapshot(&mut pair, false);
+    pair.tear_sector(A, data);
+    restart(&mut pair);
+    assert_eq!(pair.read(A, 0), older);
+}
+
+/// What is left of T116.
+#[test]
+#[should_panic(expected = "lacks snapshot")]
+fn a_snapshot_outlasts_an_unreadable_write_in_its_commit() {
+    let (mut pair, _) = alone(0, false);
+    let data = overwrite_beside_a_snapshot(&mut pair, true);
+    pair.fail_reads_in_log(A, data, 1);
+    restart(&mut pair);
+    pair.run_for(millis(3000));
+}
+
 /// T151.
 #[test]
-#[should_panic(expected = "A is outdated, but nobody replaced a disk")]
+#[should_panic(expected = "B makes a copy for no reason")]
 fn an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk() {
     let mut setup = Setup::new(0, Layout::dense(8));
     setup.config.store.paging = Default::default();
