@@ -18,3 +18,8 @@ A write that has been made alone fails with its disk, since it may or may not be
 - **Fixed:** a leader's disk broke after its write was durable, and before it left (seed 11000000000066 `--switches`). It now makes that commit too.
 - **Open:** the disk works until the node has left, and refuses the first lone write. The story `the-only-writer-leaves-as-its-disk-fills` lists that as known.
   To send that write through the peer, the node would have to disown a generation that its disk may hold. That was not built.
+  A failed commit may have landed. If that disk came back, it and the peer would each have a lone write, and the pair would be diverged, with the seller's side outdated. The window is one commit long: after it, the peer lacks a sale, and the error is needed.
+
+## Cost
+
+One commit before a node leaves.

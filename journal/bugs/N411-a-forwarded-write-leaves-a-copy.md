@@ -13,8 +13,8 @@ A follower that was restored to before a sale looks the same, and there the copy
 
 ## Test
 
-`a_forwarded_write_that_is_made_again_alone_leaves_no_copy`, which was expected to fail.
+`a_forwarded_write_that_is_made_again_alone_leaves_no_copy`, which was expected to fail, and `a_write_that_is_made_again_leaves_no_copy_although_both_nodes_restart`.
 
 ## Cost
 
-A new field in the hello. The copy is still made beside 0.2.0, if the writer has restarted before the meeting, or if the pair has diverged.
+A new field in the hello, and a note in the store, which 0.2.0 ignores. The copy is still made beside 0.2.0, or if the pair has diverged. No fix was tried for that, since either side may then win.

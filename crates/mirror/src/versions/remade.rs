@@ -1,31 +1,43 @@
 //! A forwarded write that its own node has made again alone needs no doubt copy on the old leader.
 //!
-//! The hello names such writes by id. A restart forgets them, and the copy is then made.
+//! The hello names such writes by id. A note has them until the pair is level, in the form of receipts.
 
 use std::collections::BTreeSet;
 
 use twinvol_history::WriteNumber;
+use twinvol_store::Record;
 
+use super::notes::{self, REMADE};
 use super::progress::Finding;
-use super::settling::MAX_DOUBT;
+use super::receipts::{Receipt, Receipts};
 use super::state::Versions;
+
+/// Twice what one cut can leave. Beyond it the note begins again, and a copy may then be made.
+const MOST_BYTES: usize = 64 << 10;
 
 impl Versions {
     /// The write that was sent to the peer with this id has been made alone.
     pub(crate) fn note_remade(&mut self, id: u64, write_number: WriteNumber) {
-        if self.remade.len() == MAX_DOUBT {
-            self.remade.pop_front();
+        if self.contents().note(REMADE).len() > MOST_BYTES {
+            self.forget_remade();
         }
-        self.remade.push_back((id, write_number));
+        let bytes = notes::encode(&Receipt { id, write_number });
+        self.store.log(Record::Append { key: REMADE, bytes });
+    }
+
+    pub(super) fn forget_remade(&mut self) {
+        if !self.contents().note(REMADE).is_empty() {
+            notes::remove(&mut self.store, REMADE);
+        }
     }
 
     /// The ids of those that this volume still has, and the peer may lack.
     pub(crate) fn remade(&self) -> Vec<u64> {
         let [has, is_common] = [self.tip(), self.base()].map(|tip| self.history.any_has([tip]));
-        self.remade
-            .iter()
-            .filter(|&&(_, it)| has(it) && !is_common(it))
-            .map(|&(id, _)| id)
+        let noted = Receipts::from_bytes(self.contents().note(REMADE)).unwrap_or_default();
+        (noted.needed.into_iter())
+            .filter(|(_, it)| has(it.write_number) && !is_common(it.write_number))
+            .map(|(_, it)| it.id)
             .collect()
     }
 

@@ -518,9 +518,30 @@ fn a_writer_whose_disk_is_nearly_full_waits_for_its_peer() {
 
 #[test]
 fn a_forwarded_write_that_is_made_again_alone_leaves_no_copy() {
+    remade_write_leaves_no_copy(|_| ());
+}
+
+#[test]
+fn a_write_that_is_made_again_leaves_no_copy_although_both_nodes_restart() {
+    remade_write_leaves_no_copy(|pair| Side::BOTH.into_iter().for_each(|it| pair.power_cycle(it)));
+}
+
+/// What is left of K27.
+#[test]
+#[should_panic = "it keeps a needless copy"]
+fn a_write_that_is_made_again_leaves_no_copy_after_a_divergence() {
+    remade_write_leaves_no_copy(|pair| {
+        pair.write(A, 5);
+        crate::heal_until_both_versions_are_whole(pair);
+        pair.resolve(B, true).unwrap();
+    });
+}
+
+fn remade_write_leaves_no_copy(then: impl FnOnce(&mut Pair)) {
     let mut pair = selling_with(Setup::new(14, Layout::dense(32)), B);
     pair.block_towards(B, true);
     pair.write(B, 1);
+    then(&mut pair);
     pair.heal_until(State::Connected);
     assert!(pair.node(A).unwrap().doubt_copies().is_empty(), "it keeps a needless copy");
 }

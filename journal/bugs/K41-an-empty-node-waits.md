@@ -1,0 +1,20 @@
+# K41: An empty node waits for a slow peer without a limit
+
+Status: open
+Found by: a review of the known limits.
+
+## How it shows
+
+Its clients' requests stay unanswered for as long as the peer gives no answer.
+
+## Why it stays
+
+Two runs look alike to the empty node until the peer answers: in one a block holds a sale, and in the other it does not. So no data that it could give is right in both. A limit could only turn the wait into EIO, which aborts a mounted file system, although the answer may be about to come. G42 and G65 promise the wait. No fix was tried.
+
+## Test
+
+`an_empty_disk_answers_nobody_until_it_has_met_its_peer` demands the wait before the meeting.
+
+## Cost
+
+None.
