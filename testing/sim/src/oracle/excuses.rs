@@ -549,7 +549,8 @@ impl Oracle {
         let watched = &self.nodes[side];
         let waited_for_memo = watched.through_peer.since(request.began)
             && watched.not_connected.since(request.began)
-            && self.memo_was_out_for(side, request.began, self.config.link_timeout / 2);
+            && (self.memo_was_out_for(side, request.began, self.config.link_timeout / 2)
+                || self.memo_outages[side].made_late_until > request.began);
         let stood_still = waited_for_memo
             || [watched.paused, watched.hung].iter().any(|it| it.since(request.began));
         let is_exclusive = self.holds[side].exclusive.holds();

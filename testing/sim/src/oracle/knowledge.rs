@@ -21,6 +21,8 @@ pub(super) struct Outage {
     began: Duration,
     ended: Option<Duration>,
     had_error: bool,
+    /// When the last one ended that was long enough to make writes late.
+    pub(super) made_late_until: Tick,
 }
 
 /// What a node's memo must know. It outlasts the data disk, unless the whole machine goes.
@@ -215,10 +217,14 @@ impl Oracle {
 
     /// `is_out`: its disk hangs or `fails`.
     pub(crate) fn memo_hung(&mut self, side: Side, is_out: bool, fails: bool, now: Duration) {
-        let (tick, watched) = (self.tick(), &mut self.nodes[side]);
-        let outage = &mut self.memo_outages[side];
+        let tick = self.tick();
+        let made_late = self.memo_was_out_for(side, tick, self.config.link_timeout / 2);
+        let (outage, watched) = (&mut self.memo_outages[side], &mut self.nodes[side]);
+        if made_late {
+            outage.made_late_until = tick;
+        }
         if !watched.memo_hung.holds() {
-            *outage = Outage { began: now, ..Outage::default() };
+            (outage.began, outage.had_error) = (now, false);
             if is_out {
                 watched.stalls();
             }
