@@ -174,6 +174,7 @@ pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Fi
 
 /// Adds what follows from the report's own figures, and sums up.
 pub fn assess(report: &mut Report) {
+    let replica_held = |it: &Report| replica_held(&it.status, it.replica());
     let more = [of_state, copy_outgrows_disk, copies_held, replica_held, damage_seen, space_low]
         .map(|of| of(report));
     report.findings.extend(more.into_iter().flatten());
@@ -219,12 +220,14 @@ pub fn serves_old_data(status: &Status) -> bool {
     status.freshness == Freshness::Behind && !status.serving_through_peer && !status.outdated
 }
 
-fn replica_held(report: &Report) -> Option<Finding> {
+fn replica_held(status: &Status, replica: Option<&super::CopyReport>) -> Option<Finding> {
     // A node with no room lists its replica too, though the source is there and has it all.
-    report.replica().filter(|_| !report.status.serving_through_peer).map(|replica| {
-        let advice = match report.status.state {
+    let replica = replica.filter(|_| !status.serving_through_peer);
+    // Without changed blocks it adds only writes that were in flight.
+    replica.filter(|it| it.changed_blocks > 0).map(|replica| {
+        let advice = match status.state {
             State::Failed => "see to this node's disk first",
-            _ if report.status.linked => "see to the disk that is full or out of service; if the other node's is gone for good, see `twinvol copies` and `twinvol promote`",
+            _ if status.linked => "see to the disk that is full or out of service; if the other node's is gone for good, see `twinvol copies` and `twinvol promote`",
             _ => "bring that node back, or if it is gone for good, see `twinvol copies` and `twinvol promote`",
         };
         REPLICA_HELD.finding(format!(
@@ -285,6 +288,20 @@ fn space_low(report: &Report) -> Option<Finding> {
 
 #[cfg(test)]
 mod tests {
+    /// T164.
+    #[test]
+    fn a_replica_with_no_changed_block_raises_no_alarm() {
+        for blocks in [0, 1] {
+            let replica = serde_json::from_value(serde_json::json!({
+                "id": "00000001", "node": "b", "changed_blocks": blocks, "uri": "",
+                "created_unix_seconds": 1, "complete": false, "unreadable_blocks": 1,
+                "partial": true, "replica": true, "in_flight": false, "on_one_disk": false,
+            }));
+            let finding = super::replica_held(&Default::default(), Some(&replica.unwrap()));
+            assert_eq!(finding.is_some(), blocks > 0);
+        }
+    }
+
     #[test]
     fn every_identifier_is_documented_with_its_severity() {
         let manual = include_str!("../../../../docs/monitoring.md");

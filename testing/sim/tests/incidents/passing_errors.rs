@@ -454,6 +454,23 @@ fn no_sale_fails_while_a_large_replica_is_read() {
     pair.write(B, 4999);
 }
 
+/// Open: what is left of K37.
+#[test]
+#[should_panic = "NoSpace"]
+fn no_sale_fails_beside_a_replica_whose_source_stalls() {
+    let mut pair = beside_a_replica_that_is_slow_to_read();
+    pair.set_disk_latency(A, millis(1));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    pair.hang_disk(A, true);
+    let write = pair.begin_write(B, 4999);
+    pair.run_for(millis(2500));
+    pair.hang_disk(A, false);
+    let sale = pair.wait_for(write);
+    assert!(!noticed(&mut pair, |it| matches!(it, Notice::DiskHung)));
+    sale.unwrap();
+}
+
 /// T130.
 #[test]
 fn a_block_that_rots_while_sales_use_up_the_reserve_is_mended_before_the_replica_goes() {

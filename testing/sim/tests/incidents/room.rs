@@ -447,7 +447,10 @@ fn one_sale_costs_a_full_disk_only_a_part_of_its_replica() {
 
     // There is room for a cut, and what is left outlasts the other disk.
     pair.separate();
-    blocks.take(100).for_each(|block| _ = pair.write(B, block));
+    let missing = pair.status(B).missing_blocks;
+    blocks.by_ref().take(100).for_each(|block| _ = pair.write(B, block));
+    assert!(blocks.any(|block| pair.try_write(B, block) == Err(RequestError::NoSpace)));
+    assert_eq!(pair.status(B).missing_blocks, missing, "more has gone in the cut");
     pair.power_cycle(B);
     pair.empty_disk(A);
     pair.heal_and_settle();
