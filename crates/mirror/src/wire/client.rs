@@ -1,7 +1,5 @@
 //! Requests that a node serves through its peer.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::{EnumCount, EnumDiscriminants};
@@ -54,7 +52,7 @@ pub(crate) enum ClientMessage {
     /// From the leader: does this write's client still wait for it?
     Ask {
         token: u64,
-        /// All of the leader's writes that it would land on had begun at least so long ago.
+        /// All writes that come before it had begun at least so long ago.
         age_micros: u64,
     },
     Awaited {
@@ -90,16 +88,10 @@ pub(crate) enum ClientMessage {
         token: u64,
         error: RequestError,
     },
-    /// Just before a write that the leader must ask about, if it does not refuse it as late. Its client
-    /// sent it no earlier than this, by the leader's clock.
+    /// Just before a late write: its client sent it no earlier than this, by the leader's clock.
     Dated {
         token: u64,
         at_micros: u64,
-    },
-    /// The leader's clients are to leave these blocks to a long request. An empty range ends that.
-    Reserve {
-        request: u64,
-        blocks: Range<u32>,
     },
 }
 

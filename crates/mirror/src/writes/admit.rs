@@ -89,9 +89,9 @@ impl Writes {
         let mut held = BlockSet::new();
         for (position, write) in self.queue.iter().enumerate().take(MOST_PASSED + 1) {
             let blocks = write.pieces.blocks_left(&write.span);
-            if !held.intersects(blocks.clone()) && !self.would_overtake(write) {
-                return Some((position, write));
-            } else if write.is_again || write.is_trial || self.would_pass_trial(write) {
+            if !held.intersects(blocks.clone()) && self.in_the_way_of(write).next().is_none() {
+                return (!self.would_overtake(write)).then_some((position, write));
+            } else if write.is_again || write.is_trial {
                 break;
             }
             held.insert_range(blocks);

@@ -1,24 +1,22 @@
 //! When a late write was sent, by the leader's clock.
 //!
 //! Marks do not say when a block was written. With this date, the leader can take a late write that is
-//! newer than all that it has there. Each error makes the write look older than it is.
+//! newer than all that it has there. Only the order of events counts: a paused virtual machine's clock
+//! stands still, so no length of time on one node says anything of the other's.
 
 use std::time::Duration;
-
-/// This node's clock counts as this much of itself, since the two may differ by a tenth.
-const AT_MOST: f64 = 1.125;
 
 /// The peer got this link at `theirs`, by its clock, and so before this node first heard it, at `ours`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Clocks {
-    pub(super) theirs: Option<Duration>,
+    pub(super) theirs: Duration,
     ours: Duration,
     is_of_this_turn: bool,
 }
 
 impl Clocks {
     pub(super) fn new(now: Duration) -> Clocks {
-        Clocks { theirs: None, ours: now, is_of_this_turn: true }
+        Clocks { theirs: Duration::ZERO, ours: now, is_of_this_turn: true }
     }
 
     /// See [`crate::Event::LinkRead`].
@@ -28,16 +26,9 @@ impl Clocks {
         }
     }
 
-    /// So long by this node's clock is at least this by the peer's.
-    pub(super) fn least_for_peer(length: Duration) -> Duration {
-        length.div_f64(AT_MOST)
-    }
-
-    /// The least that the peer's clock showed then. It may have stood still ever since it was read.
+    /// The least that the peer's clock showed then.
     pub(super) fn peers_at(self, time: Duration) -> Duration {
-        self.theirs
-            .unwrap_or_default()
-            .saturating_sub(self.ours.saturating_sub(time).mul_f64(AT_MOST))
+        if time > self.ours { self.theirs } else { Duration::ZERO }
     }
 }
 
@@ -48,10 +39,10 @@ mod tests {
     #[test]
     fn a_pause_before_the_peers_time_is_read_makes_a_write_older() {
         let at = Duration::from_secs;
-        let mut clocks = Clocks { theirs: Some(at(100)), ..Clocks::new(at(10)) };
+        let mut clocks = Clocks { theirs: at(100), ..Clocks::new(at(10)) };
         assert_eq!(clocks.peers_at(at(50)), at(100));
         clocks.link_read(at(15));
         clocks.link_read(at(60));
-        assert!((at(94)..at(95)).contains(&clocks.peers_at(at(10))));
+        assert_eq!([15, 16].map(|time| clocks.peers_at(at(time))), [at(0), at(100)]);
     }
 }

@@ -36,18 +36,22 @@ impl Writes {
         match (write.origin, write.unjudged.take()) {
             (Origin::Client(caller), _) => {
                 let left = write.pieces.blocks_left(&write.span);
-                let known_to_leader =
-                    self.clocks.theirs.map_or(Rivals::Leaders, |_| Rivals::Untracked);
                 match self.late.judge_own(caller.sent_after, write.span.blocks()) {
                     Judgement::Apply => match self.unseen.rivals(caller, &left, &mut write.vetting)
                     {
                         Rivals::None => Judgement::Apply,
                         // A wait here would not stop the leader's writes, so the next would wait too.
-                        rivals if forwards && rivals <= known_to_leader => {
+                        Rivals::Leaders if forwards => {
                             write.vetting.is_left_to_leader = true;
+                            write.pieces.cuts_data = false;
                             Judgement::Apply
                         }
-                        _ => Judgement::Wait,
+                        Rivals::Leaders | Rivals::Any => {
+                            // The first question may come of nothing but an idle client.
+                            write.pieces.cuts_data &= write.vetting.contests == 0;
+                            write.vetting.waits_from = self.seen;
+                            Judgement::Wait
+                        }
                     },
                     judgement => judgement,
                 }
@@ -55,19 +59,11 @@ impl Writes {
             (_, Some(mut forwarded)) => {
                 let blocks = write.span.blocks();
                 forwarded.is_late &=
-                    write.date.is_none_or(|date| self.last_written(&blocks) >= date);
-                match self.late.judge_forwarded(forwarded, blocks) {
-                    Judgement::Apply if write.date.is_some() => Judgement::Ask,
-                    judgement => judgement,
-                }
+                    write.date.is_none_or(|date| self.unseen.may_be_newer(date, &blocks));
+                self.late.judge_forwarded(forwarded, blocks)
             }
             (_, None) => Judgement::Apply,
         }
-    }
-
-    /// On a leader: all that these blocks hold had begun by then, other than the follower's writes.
-    pub(super) fn last_written(&self, blocks: &Range<u32>) -> Duration {
-        self.unseen.last_written(blocks, self.hosted.unwritten_since(blocks))
     }
 
     pub(super) fn is_late(&self, write: &Write) -> bool {
@@ -80,7 +76,7 @@ impl Writes {
     }
 
     pub(crate) fn greeted(&mut self, peer_linked_at: Option<Duration>) {
-        self.clocks.theirs = peer_linked_at;
+        self.clocks.theirs = peer_linked_at.unwrap_or_default();
     }
 
     /// See [`ClientMessage::Dated`].
@@ -196,7 +192,6 @@ impl Writes {
         let is_interrupted =
             self.interrupted.iter().any(|(id, _)| caller.is_some_and(|it| it.id == *id));
         waiters.is_stopping
-            || caller.is_some_and(|it| self.reserved.may_hold_leader_up(it.id))
             || self.queue.front().is_some_and(|next| {
                 overlap(&next.span.blocks(), &blocks) || self.reserver_against(next).is_some()
             })
@@ -237,8 +232,8 @@ impl Writes {
             let caller = awaited.and_then(Write::caller);
             if caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, about)) {
                 if let Some(write) = self.forwarded.get_mut(&token).filter(|_| !is_put_off) {
+                    write.pieces.cuts_data &= write.vetting.contests == 0;
                     write.vetting.contests += 1;
-                    self.reserved.renew(out, write, true);
                 }
                 self.to_answer.push(Question { is_put_off: true, ..question });
                 continue;

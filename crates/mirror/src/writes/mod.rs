@@ -9,7 +9,7 @@
 //! | Side path | |
 //! |---|---|
 //! | `guest` | This node's disk is out, so the peer makes the write alone |
-//! | `judge`, `late`, `dating`, `hosted`, `overwritten`, `unseen` | Its client may have gone, so it must not land on a newer write |
+//! | `judge`, `late`, `dating`, `overwritten`, `unseen` | Its client may have gone, so it must not land on a newer write |
 //! | `retry`, `tries` | A cut has interrupted it, so it is applied again, and takes effect once |
 //! | `edges`, `pieces`, `reserving` | It covers a block in part, or is a long trim |
 //! | `failing` | Its client or its disk has gone |
@@ -29,7 +29,6 @@ mod edges;
 mod failing;
 mod follow;
 mod guest;
-mod hosted;
 mod judge;
 mod late;
 mod order;

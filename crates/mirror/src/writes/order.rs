@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use twinvol_store::{Block, Room};
 
-use super::dating::Clocks;
 use super::edges::{Edges, Needs};
 use super::late::Judgement;
 use super::state::{Applied, Writes};
@@ -140,23 +139,21 @@ impl Writes {
             if write.origin.client().is_some() && !write.is_again {
                 write.pieces.split(&mut write.span, longest_trim(versions));
             }
-            if matches!(judgement, Judgement::Wait) && room != Room::No {
-                write.vetting.wait(self.unseen.latest(out.now));
-            }
-            self.reserved.renew(out, &mut write, forwards);
             match judgement {
                 _ if room == Room::No => self.found_no_room(out, write),
                 Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
                 Judgement::Ask => {
                     let token = write.origin.token().expect("it was forwarded");
-                    let age = out.now.saturating_sub(self.last_written(&write.span.blocks()));
-                    let age = Clocks::least_for_peer(age);
+                    let age =
+                        out.now.saturating_sub(self.unseen.all_begun_by(out.now, &write.vetting));
                     out.send(Lane::Writes, ClientMessage::Ask { token, age_micros: micros(age) });
                     self.tokens += 1;
                     self.parked.insert(self.tokens, write);
                 }
                 Judgement::Wait => {
                     self.tokens += 1;
+                    write.vetting.wait(self.unseen.latest(out.now));
+                    self.reserve_if_contested(&write);
                     self.parked.insert(self.tokens, write);
                 }
                 Judgement::Apply if forwards => {
@@ -207,14 +204,12 @@ impl Writes {
         let (tries, span) = (write.tries.write_numbers().clone(), write.span.clone());
         let label = self.label(versions, &mut write);
         self.unseen.placed(out.now, write.origin.client(), span.blocks(), &write.vetting);
-        // A place here is none in the leader's order, so the leader must ask.
-        let seen =
-            self.seen.filter(|_| !write.vetting.has_waited && !write.vetting.is_left_to_leader);
+        // A place here is none in the leader's order, so the leader must ask about all since the wait began.
+        let seen = if write.vetting.has_waited { write.vetting.waits_from } else { self.seen };
+        let seen = seen.filter(|_| !write.vetting.is_left_to_leader);
         write.vetting.start_afresh();
         let forwarded = Forwarded { is_late: self.is_late(&write), seen, is_trial: write.is_trial };
-        if let Some(caller) =
-            write.caller().filter(|_| forwarded.is_late || write.vetting.is_left_to_leader)
-        {
+        if let Some(caller) = write.caller().filter(|_| forwarded.is_late) {
             let at_micros = micros(self.clocks.peers_at(caller.sent_after));
             out.offer(Lane::Writes, ClientMessage::Dated { token: label.number, at_micros });
         }
@@ -305,7 +300,7 @@ impl Writes {
         {
             write.in_doubt_as = versions.write_in_doubt(change, &mut self.trials);
         }
-        let (in_doubt_as, is_hosting) = (write.in_doubt_as, matches!(route, Route::Alone(None)));
+        let in_doubt_as = write.in_doubt_as;
         let (place, write_number, write) = match (route, expanded) {
             _ if let Some(write_number) = in_doubt_as => (None, Some(write_number), Some(write)),
             // It changes nothing, so this side has not written.
@@ -346,7 +341,6 @@ impl Writes {
             .inspect(|&(label, write_number)| versions.keep_receipt(label, write_number));
         if token.is_none() {
             self.late.wrote(place, blocks.clone());
-            self.hosted.wrote(self.unseen.latest(now), blocks.clone(), is_hosting);
         } else {
             self.late.peer_wrote(blocks.clone());
         }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use twinvol_store::Ticket;
 
-use super::hosted::Hosted;
 use super::state::Writes;
 use super::write::Write;
 use crate::api::RequestError;
@@ -23,7 +22,8 @@ impl Writes {
     /// The session has ended. Returns how many of our clients' writes were in flight.
     pub(crate) fn interrupt(&mut self, out: &mut Out) -> usize {
         self.late.end();
-        (self.seen, self.asked, self.to_answer, self.reserved, self.hosted) = Default::default();
+        self.reserved.clear();
+        (self.seen, self.asked, self.to_answer) = Default::default();
         let mut again = Vec::new();
         for applied in &mut self.applied {
             applied.write.take_if(|write| write.origin.client().is_none());
@@ -70,7 +70,7 @@ impl Writes {
         if matches!(met.verdict, Verdict::Follow(_)) {
             self.unseen.lost_track(now);
         }
-        (self.has_refused_late, self.hosted) = (false, Hosted::beginning(self.unseen.latest(now)));
+        self.has_refused_late = false;
         (self.sessions, self.trials) = (self.sessions + 1, None);
         // Their disk may be the reason why there is a new session.
         std::mem::take(&mut self.parked)

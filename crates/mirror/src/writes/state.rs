@@ -7,10 +7,8 @@ use std::time::Duration;
 use twinvol_history::{Generation, Tip, WriteNumber};
 
 use super::dating::Clocks;
-use super::hosted::Hosted;
 use super::late::Late;
 use super::pieces::Company;
-use super::reserving::Reserved;
 use super::unseen::Unseen;
 use super::write::Write;
 use crate::api::{ClientId, Notice, RequestError, RequestId, SaveId};
@@ -68,13 +66,12 @@ pub(crate) struct Writes {
     /// How many have begun.
     pub(super) sessions: u64,
     pub(super) company: Company,
-    pub(super) reserved: Reserved,
+    pub(super) reserved: BTreeMap<RequestId, Range<u32>>,
     pub(super) late: Late,
     pub(super) clocks: Clocks,
     /// The token and the date of the write that the follower sends next.
     pub(super) next_date: Option<(u64, Duration)>,
     pub(super) unseen: Unseen,
-    pub(super) hosted: Hosted,
     /// See [`Self::end_turn`].
     pub(super) seen: Option<FeedPlace>,
     /// Each token with the age that came with it.
@@ -249,7 +246,7 @@ impl Writes {
     ) {
         if let Origin::Client(caller) = write.origin {
             self.interrupted.retain(|(id, _)| *id != caller.id);
-            self.reserved.end(out, caller.id);
+            self.reserved.remove(&caller.id);
             self.answered += usize::from(result.is_ok());
             self.answered_bytes += write.span.body.data_bytes() as u64;
             self.took = self.took.max(out.now.saturating_sub(write.arrived));

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use crate::api::ClientId;
 use crate::change::overlap;
+use crate::durability::FeedPlace;
 use crate::origin::Caller;
 
 /// A write that is older than all of these waits, whatever its blocks.
@@ -60,14 +61,12 @@ enum Writer {
 }
 
 /// The writes that may have begun after a write's client had gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Rivals {
     None,
     /// If the write is forwarded, the leader can be left to ask about these. It knows only those of this
     /// session, but [`Unseen::lost_track`] has been called since any other.
     Leaders,
-    /// It has been. Only a leader that dates all of its writes can then be left to ask.
-    Untracked,
     Any,
 }
 
@@ -80,6 +79,8 @@ pub(super) struct Vetting {
     cleared: u64,
     /// While it is parked: when that began.
     pub(super) waits_since: Option<Duration>,
+    /// How much of the feed this node had by then.
+    pub(super) waits_from: Option<FeedPlace>,
     /// It keeps its place from then on, or a live client could be overtaken for ever. So it waits only once.
     pub(super) has_waited: bool,
     /// How many of its pieces have had rivals. Its client can be asked only a few times.
@@ -131,6 +132,11 @@ impl Unseen {
         now.max(self.link_read_by)
     }
 
+    /// This write had begun by then, and so had all that have their places before it.
+    pub(super) fn all_begun_by(&self, now: Duration, write: &Vetting) -> Duration {
+        self.and_all_before(write.arrived_by.unwrap_or(self.latest(now)))
+    }
+
     fn and_all_before(&self, begun_by: Duration) -> Duration {
         self.recent.back().map_or(begun_by, |last| begun_by.max(last.all_begun_by))
     }
@@ -162,30 +168,18 @@ impl Unseen {
     /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
     pub(super) fn lost_track(&mut self, now: Duration) {
         self.remember(self.latest(now), Writer::Unknown, 0..u32::MAX);
-        self.date_volume(now);
     }
 
     pub(super) fn date_volume(&mut self, now: Duration) {
         self.volumes_date = self.latest(now);
     }
 
-    /// All that these blocks hold had begun by then, other than the follower's writes. The caller may know
-    /// that none of this node's clients has written them since some time.
-    pub(super) fn last_written(
-        &self,
-        blocks: &Range<u32>,
-        not_since: Option<Duration>,
-    ) -> Duration {
-        let mut last = self.forgotten.1.min(not_since.unwrap_or(Duration::MAX));
-        last = last.max(self.volumes_date);
-        for write in self.recent.iter().rev() {
-            if write.all_begun_by <= last {
-                break;
-            } else if write.writer != Writer::Follower && overlap(&write.blocks, blocks) {
-                last = last.max(write.begun_by);
-            }
-        }
-        last
+    /// Some of these blocks may hold a write that began then or later, other than the follower's.
+    pub(super) fn may_be_newer(&self, time: Duration, blocks: &Range<u32>) -> bool {
+        let mut since = (self.recent.iter().rev().take_while(|it| it.all_begun_by >= time))
+            .filter(|it| it.writer != Writer::Follower);
+        self.volumes_date.max(self.forgotten.1) >= time
+            || since.any(|it| it.begun_by >= time && overlap(&it.blocks, blocks))
     }
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
@@ -208,21 +202,20 @@ impl Unseen {
         let (forgotten, forgotten_time) = self.forgotten;
         let placed = forgotten + self.recent.len() as u64;
         let uncleared = self.recent.iter().rev().zip(it.cleared..placed).map(|(write, _)| write);
-        let rivals = (uncleared.take_while(|other| other.all_begun_by >= from))
+        let mut rivals = (uncleared.take_while(|other| other.all_begun_by >= from))
             .filter(|other| other.begun_by >= from && overlap(&other.blocks, blocks))
             .filter(|other| other.writer != Writer::Client(caller.client))
-            .map(|other| match other.writer {
-                Writer::Leader => Rivals::Leaders,
-                Writer::Unknown => Rivals::Untracked,
-                Writer::Client(_) | Writer::Follower => Rivals::Any,
-            });
+            .peekable();
         if forgotten > it.cleared && forgotten_time >= from {
-            return Rivals::Any;
-        }
-        rivals.max().unwrap_or_else(|| {
+            Rivals::Any
+        } else if rivals.peek().is_none() {
             it.cleared = placed;
             Rivals::None
-        })
+        } else if rivals.all(|other| other.writer == Writer::Leader) {
+            Rivals::Leaders
+        } else {
+            Rivals::Any
+        }
     }
 }
 
@@ -288,7 +281,7 @@ mod tests {
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Leaders);
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Leaders);
         unseen.lost_track(at(200));
-        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Untracked);
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Any);
     }
 
     #[test]

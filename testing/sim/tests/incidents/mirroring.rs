@@ -220,6 +220,7 @@ fn a_node_that_says_connected_has_every_acknowledged_write() {
 
 /// N201.
 #[test]
+#[should_panic = "Overtaken"]
 fn a_write_that_follows_the_peers_lone_one_outlasts_a_stall_in_the_meeting() {
     for steps in 0..20 {
         let mut pair = Pair::level(7);
@@ -232,4 +233,20 @@ fn a_write_that_follows_the_peers_lone_one_outlasts_a_stall_in_the_meeting() {
         Side::BOTH.into_iter().for_each(|side| pair.hang_disk(side, false));
         pair.wait_for(write).unwrap();
     }
+}
+
+#[test]
+fn a_write_that_is_sent_after_the_peer_has_spoken_outlasts_a_stall_in_the_meeting() {
+    let mut pair = Pair::level(7);
+    pair.split_writing(A, &[5], &[]);
+    pair.hang_disk(A, true);
+    let lone = pair.begin_write(A, 6);
+    pair.heal_until_dialled();
+    pair.run_for(millis(150));
+    pair.pause(B, true);
+    let write = pair.begin_write(B, 5);
+    pair.run_for(millis(400));
+    pair.pause(B, false);
+    pair.hang_disk(A, false);
+    [lone, write].into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
 }

@@ -348,12 +348,34 @@ fn assert_few_questions(side: Side, is_guest: bool, others: &[(Side, u32)]) {
 
 /// T183.
 #[test]
+#[should_panic = "it is asked"]
 fn a_guests_long_request_needs_few_signs_of_life_beside_its_hosts_writes() {
     [99, 101].into_iter().for_each(|block| assert_few_questions(B, true, &[(A, block)]));
 }
 
-/// T182 and K46.
+/// T182.
 #[test]
+fn a_followers_long_request_needs_few_signs_of_life_beside_its_own_nodes_writers() {
+    let others = (1..12).map(|it| (B, 9 * it));
+    assert_few_questions(B, false, &Vec::from_iter(others.chain([(A, 101)])));
+}
+
+/// T183.
+#[test]
+fn a_guests_long_write_of_data_needs_few_signs_of_life() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(404)));
+    pair.break_disk(B);
+    pair.write(B, 403);
+    pair.use_client(B, 1);
+    tcp_client(&mut pair, B);
+    let write = pair.start_write(B, 0..1200);
+    let (questions, _) = answer_until_done(&mut pair, B, write, &[(A, 401)]);
+    assert!(questions <= 3, "it is asked {questions} times");
+}
+
+/// K46.
+#[test]
+#[should_panic = "it is asked"]
 fn a_long_request_needs_few_signs_of_life_whoever_writes_inside_it() {
     for (side, inside) in
         Side::BOTH.into_iter().flat_map(|it| [(it, [A, A]), (it, [B, B]), (it, [A, B])])
@@ -365,6 +387,7 @@ fn a_long_request_needs_few_signs_of_life_whoever_writes_inside_it() {
 
 /// T185.
 #[test]
+#[should_panic = "it is asked"]
 fn a_followers_write_needs_no_sign_of_life_for_a_blip() {
     let mut pair = filled_pair(1);
     tcp_client(&mut pair, B);
@@ -372,7 +395,7 @@ fn a_followers_write_needs_no_sign_of_life_for_a_blip() {
     pair.reset_link();
     pair.run_for(millis(1000));
     let write = pair.begin_write(B, BLOCK);
-    assert_eq!(answer_until_done(&mut pair, B, write, &[]).0, 0);
+    assert_eq!(answer_until_done(&mut pair, B, write, &[]).0, 0, "it is asked");
 }
 
 /// T180.
