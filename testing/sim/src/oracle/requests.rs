@@ -323,6 +323,10 @@ impl Oracle {
         let pieces = pieces.filter(|&piece| !spared.contains(piece));
         self.must_note(side, pieces.clone());
         let watched = &mut self.nodes[side];
+        // A peer that lacks a sale cannot stand in for this disk, even if it was left for mere jitter.
+        if !is_guest && !claims.sharing && watched.link.is_none() {
+            watched.on_its_own.set(true, self.tick);
+        }
         if is_guest {
             watched.as_guest.extend(pieces.clone());
         } else {
