@@ -1,6 +1,6 @@
 # N133: A guest's late write is refused in its own blocks if its host has written others
 
-Status: fixed
+Status: open
 Found by: a review of what [N108](N108-the-only-writer-is-overtaken.md) had left.
 
 ## How it showed
@@ -13,12 +13,16 @@ After a restart or a switch, only the history says whose the changed blocks are,
 
 ## Fix
 
-That of [N201](N201-a-stalled-disk-fails-a-newer-write.md): all that the host had at its start is older than the write.
+None.
 
-## Tests
+## What else was tried
 
-`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted`, which was expected to fail. Two tests beside it demanded EIO where the host's write was the older. They now make that write during the pause.
+Dates by the two clocks worked, but were unsafe ([N201](N201-a-stalled-disk-fails-a-newer-write.md)).
+
+## Test
+
+`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted` is expected to fail. Two tests beside it demanded EIO where the host's write was the older. They now make that write during the pause.
 
 ## Cost
 
-None more. The write is still refused if the host restarts during the pause.
+None.

@@ -20,11 +20,13 @@ A client that has acknowledged all that it was sent is no longer closed. At the 
 `a_live_tcp_client_that_has_acknowledged_all_four_early_bytes_is_not_closed` has real processes, and fails without that.
 
 Since [K23](K23-a-dead-clients-delayed-write.md), each piece of a long request could use up a question in plain use (K46). So a write of data that has met a rival goes on whole, and a trim that has waited twice reserves the rest of its range (`writes/reserving.rs`). Other writes then wait for it.
-`a_long_tcp_request_succeeds_although_others_keep_writing_inside_it` fails without that. Since [T182](T182-a-long-trim-runs-out-of-questions.md), a write of data reserves too, and so does the leader for its follower. Over 32 MiB of zeros with `NO_HOLE` would hold their rivals for too long, so that case remains. A session now costs a question only if the leader has restarted, or 4,096 other writes have come.
+`a_long_tcp_request_succeeds_although_others_keep_writing_inside_it` fails without that. A follower cannot hold the leader's clients back, and over 32 MiB of zeros with `NO_HOLE` would hold everybody for too long, so those two cases remain.
 
 ## What remains
 
 The write still fails though its client is there, after 30 s, or 1.5 s if anything waits behind it. A trim may have been done in part. `a_live_tcp_clients_write_that_outlasts_five_sessions_succeeds` is expected to fail.
+
+Exact ages and reservations on the leader were built, and undone ([T187](T187-an-age-from-a-clock-that-stood-still.md), [T188](T188-a-reservation-stops-sales.md)).
 
 These were considered, and not built.
 

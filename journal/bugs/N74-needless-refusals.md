@@ -55,7 +55,6 @@ The stories that are named above and `a-doubt-copy-with-no-doubt` have a `known`
 
 [K28](K28-needless-alarms-after-restores.md) and [K48](K48-accept-closes-clients-twice.md) have since ended most of what follows an `accept`, and [K47](K47-a-holder-is-fenced-for-its-own-first-write.md) the fence. Each of the others errs on the safe side.
 
-The late write after a pause in a `resolve` ended with [N201](N201-a-stalled-disk-fails-a-newer-write.md)'s fix, though it was never traced.
 `another-needless-late-write` was the oracle's mistake, like seed 5000000000109 `--swarm`. A memo hung for 0.7 s or more, and the peer's client wrote those blocks meanwhile. The oracle allows that refusal, but forgot the hang as soon as another began.
 
 ## Not traced

@@ -1,6 +1,6 @@
 # T110: A paused node's write fails after two promotions on its peer
 
-Status: open in part
+Status: open
 Found by: fresh schedules, as seed 9201269 `--swarm`.
 
 ## How it shows
@@ -13,16 +13,16 @@ A leader refuses its peer's late writes in each block that it has changed alone,
 
 ## Fix
 
-That of [N201](N201-a-stalled-disk-fails-a-newer-write.md), if the promotion precedes the pause by an eighth of its length.
+None. In the story, a pause of 1 s begins 2 ms after the promotion, with no link. Another run looks alike to both nodes. There the write is sent as the pause begins, the promotion comes 2 ms later, and the peer's clock runs 0.4% fast. That write must not land on the promoted volume, and clocks need agree only within a tenth.
+
+## What else was tried
+
+For a pause that begins a second later: dates by the two clocks worked, but were unsafe ([N201](N201-a-stalled-disk-fails-a-newer-write.md)).
 
 ## Test
 
-The story `a-pause-a-second-after-two-promotions`.
+The story `a-write-is-late-after-two-promotions`, with a `known` line.
 
 ## Cost
 
-None more.
-
-## What is left
-
-In `a-write-is-late-after-two-promotions`, which keeps its `known` line, a pause of 1 s begins 2 ms after the promotion, with no link. Another run looks alike to both nodes. There the write is sent as the pause begins, the promotion comes 2 ms later, and the peer's clock runs 0.4% fast. That write must not land on the promoted volume, and clocks need agree only within a tenth.
+None.

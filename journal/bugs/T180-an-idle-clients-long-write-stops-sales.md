@@ -17,11 +17,11 @@ Their clients were never idle, and their link was wide.
 
 ## Fix
 
-The write stays in pieces, and reserves its range like a trim ([T182](T182-a-long-trim-runs-out-of-questions.md)).
+The write goes whole only from its second question on.
 
 ## What else was tried
 
-Nothing.
+To keep it in pieces and reserve its range caused [T188](T188-a-reservation-stops-sales.md).
 
 ## Test
 
@@ -29,4 +29,4 @@ Nothing.
 
 ## Cost
 
-Beside a leader of 0.2.0, the rest of a write still goes whole after its second question.
+A write with real rivals still holds the sales while it crosses the link.

@@ -17,18 +17,16 @@ K46's test had no distance, and no writer outside the range.
 
 ## Fix
 
-A client is asked only about a write that its own would land on. The leader's question has the age of its last write to those blocks (`Writes::last_written`).
-
-At its second question, a request reserves the rest of its range on both nodes, by the new message `Reserve`. Writes to other blocks pass those that wait.
+A write that has waited tells the leader how much of the feed its node had when the wait began. So the leader asks only if it has written those blocks since.
 
 ## What else was tried
 
-Nothing.
+The age of the leader's last write there caused [T187](T187-an-age-from-a-clock-that-stood-still.md), and reservations on the leader [T188](T188-a-reservation-stops-sales.md).
 
 ## Test
 
-`a_long_request_needs_few_signs_of_life_whoever_writes_inside_it`.
+`a_followers_long_request_needs_few_signs_of_life_beside_its_own_nodes_writers`.
 
 ## Cost
 
-The leader's writes inside that range wait for the request. A leader of 0.2.0 asks as before.
+None is known.

@@ -1,6 +1,6 @@
 # T183: A long TCP write fails beside a failed disk
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the latest fixes, with real daemons.
 
 ## How it showed
@@ -17,16 +17,16 @@ No guest had a TCP client with long writes.
 
 ## Fix
 
-That of [T182](T182-a-long-trim-runs-out-of-questions.md). A busy host forgets its writes within a second, so it also keeps the blocks of the last minute (`writes/hosted.rs`).
+The leader's questions count too, so the rest of a write of data goes whole after the second. Long zeros and trims can still fail.
 
 ## What else was tried
 
-Nothing.
+See [T187](T187-an-age-from-a-clock-that-stood-still.md).
 
 ## Test
 
-`a_guests_long_request_needs_few_signs_of_life_beside_its_hosts_writes`.
+`a_guests_long_write_of_data_needs_few_signs_of_life`. `a_guests_long_request_needs_few_signs_of_life_beside_its_hosts_writes` is expected to fail.
 
 ## Cost
 
-Two sets of blocks on a host.
+The guest's other writes wait behind that rest.

@@ -1,6 +1,6 @@
 # T185: Two blips fail a follower's long TCP zeroing
 
-Status: fixed
+Status: open
 Found by: an independent test of the latest fixes, with real daemons.
 
 ## How it showed
@@ -17,16 +17,16 @@ Their only such test was expected to fail.
 
 ## Fix
 
-The follower leaves that to a leader that dates its writes, which asks as in [T182](T182-a-long-trim-runs-out-of-questions.md).
+None.
 
 ## What else was tried
 
-Nothing.
+To leave it to the leader's dates worked, but caused [T187](T187-an-age-from-a-clock-that-stood-still.md).
 
 ## Test
 
-`a_followers_write_needs_no_sign_of_life_for_a_blip`.
+`a_followers_write_needs_no_sign_of_life_for_a_blip` is expected to fail.
 
 ## Cost
 
-Such a write takes one more round trip of the link.
+None.
