@@ -5,7 +5,7 @@ Found by: an independent test of the first fix for T182, with real daemons.
 
 ## How it showed
 
-At a round trip of 80 ms, a sale inside the range of a TCP write of 32 MiB waited for up to 26 s. A follower with such a sale left its leader, and the pair diverged (T189). No release had this.
+At a round trip of 80 ms, a sale inside the range of a TCP write of 32 MiB waited for up to 26 s. A follower with such a sale left its leader, and the pair diverged. No release had this.
 
 ## Cause
 

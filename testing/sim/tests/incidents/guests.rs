@@ -330,6 +330,20 @@ fn assert_overtaken_in_a_pause(pair: &mut Pair, block: u32, then: impl FnOnce(&m
     assert_eq!(pair.read(B, block), newer);
 }
 
+/// T189.
+#[test]
+#[should_panic = "it lands on the newer one"]
+fn a_guests_write_that_sat_through_a_short_pause_lands_on_no_newer_one() {
+    let (mut pair, _) = guest_that_wrote(15);
+    pair.write(B, 3);
+    pair.pause(B, true);
+    let write = pair.begin_write(B, 3);
+    pair.write(A, 3);
+    pair.run_for(millis(5));
+    pair.pause(B, false);
+    assert!(pair.wait_for(write).is_err(), "it lands on the newer one");
+}
+
 /// As in any append, the second write has one old block and one new.
 #[test]
 fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
