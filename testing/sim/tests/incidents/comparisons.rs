@@ -60,20 +60,28 @@ fn assert_map_is_exact(pair: &mut Pair, side: Side, new: &[WriteId]) {
 
 #[test]
 fn sales_go_on_while_a_promoted_copy_is_compared_and_are_all_in_the_old_volumes_map() {
-    for seed in 0..3 {
+    let sales_with = |seed, is_apart: bool| {
         let mut pair = cold_pair(seed);
         pair.split_writing(A, &[STRIDE], &[STRIDE]);
         heal_until_both_versions_are_whole(&mut pair);
         let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
         pair.heal_until(State::Connected);
         // The volume then has marks of its own.
-        (seed > 0).then(|| pair.separate());
+        is_apart.then(|| pair.separate());
         (2..BLOCKS).step_by(2).for_each(|index| _ = pair.write(A, index * STRIDE));
         pair.start_command(A, Command::Promote { copy, force: false });
-        assert!(sell_until_copies(&mut pair, A, 2) > 5, "sales wait for the comparison");
+        let sales = sell_until_copies(&mut pair, A, 2);
         assert_map_is_exact(&mut pair, A, &losers);
         pair.heal_until(State::Diverged);
-    }
+        sales
+    };
+    assert!((1..3).all(|seed| sales_with(seed, true) > 5), "sales wait for the comparison");
+    // Only about eight mirrored sales fit into it, so one run's count goes by the disks' luck.
+    let mirrored = Vec::from_iter((0..8).map(|seed| sales_with(seed, false)));
+    assert!(
+        mirrored.iter().sum::<u32>() >= 6 * 8 && mirrored.iter().all(|&it| it > 2),
+        "sales wait for the comparison: {mirrored:?}"
+    );
 }
 
 #[test]
