@@ -313,11 +313,8 @@ fn a_backup_is_recognised_on_a_file_system_without_birth_times() {
     assert_critical(&pair.b, "OLD_DISK");
 }
 
-/// T143. That release recorded no home on such a file system. Nor does this one, while it sees no seal.
-#[test]
-fn without_birth_times_a_backup_from_0_2_0_is_recognised_and_an_upgrade_is_no_restore() {
-    wait_for_turn();
-    let disk = Mount::without_birth_times();
+/// That release recorded no home on a `disk` without birth times. Nor does this one, while it sees no seal.
+fn stopped_as_by_0_2_0(disk: &Mount) -> (Pair, Record) {
     let (data, unsealed) = (disk.join("data"), disk.join("unsealed"));
     let pair = depot().config("peer_search = '100ms'").init();
     put_data_in(&pair.b, &data);
@@ -327,10 +324,30 @@ fn without_birth_times_a_backup_from_0_2_0_is_recognised_and_an_upgrade_is_no_re
     store_files().for_each(|name| symlink(data.join(name), unsealed.join(name)).unwrap());
     pair.start();
     pair.wait_for("connected");
-    let mut record = Record::written(&pair.b, 0..10);
+    let record = Record::written(&pair.b, 0..10);
     pair.nodes().iter().for_each(|node| node.stop());
     put_data_in(&pair.b, &data);
+    (pair, record)
+}
 
+/// Open bug K30.
+#[test]
+#[should_panic = "files are copies"]
+fn without_birth_times_a_chmod_before_the_upgrade_is_no_restore() {
+    wait_for_turn();
+    let disk = Mount::without_birth_times();
+    let (pair, _) = stopped_as_by_0_2_0(&disk);
+    std::thread::sleep(A_WHILE);
+    twinvol_rig::run(pair.b.command("chmod").args(["-R", "u+r"]).arg(disk.join("data"))).ok();
+    pair.b.run("export", &[text(&pair.scratch().join("image"))]).ok();
+}
+
+/// T143.
+#[test]
+fn without_birth_times_a_backup_from_0_2_0_is_recognised_and_an_upgrade_is_no_restore() {
+    wait_for_turn();
+    let disk = Mount::without_birth_times();
+    let ((pair, mut record), data) = (stopped_as_by_0_2_0(&disk), disk.join("data"));
     let places = [(&data, "data"), (&pair.b.settings.dir, "directory")];
     places.iter().for_each(|(place, backup)| copy_dir(place, &pair.scratch().join(backup)));
     pair.b.start();
