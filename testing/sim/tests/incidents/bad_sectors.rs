@@ -167,18 +167,28 @@ fn a_torn_sector_costs_no_older_sale_beside_a_snapshot() {
 #[test]
 #[should_panic(expected = "lacks snapshot")]
 fn a_snapshot_outlasts_an_unreadable_write_in_its_commit() {
-    let (mut pair, _) = alone(0, false);
-    let data = overwrite_beside_a_snapshot(&mut pair, true);
-    pair.fail_reads_in_log(A, data, 1);
-    restart(&mut pair);
-    pair.run_for(millis(3000));
+    for seed in 0..16 {
+        let (mut pair, _) = alone(seed, false);
+        let data = overwrite_beside_a_snapshot(&mut pair, true);
+        pair.fail_reads_in_log(A, data, 1);
+        restart(&mut pair);
+        pair.run_for(millis(3000));
+    }
 }
 
 /// T151.
 #[test]
-#[should_panic(expected = "B makes a copy for no reason")]
+#[should_panic(expected = "it is outdated")]
 fn an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk() {
-    let mut setup = Setup::new(0, Layout::dense(8));
+    for seed in 0..16 {
+        let (_, failures) =
+            twinvol_sim::failure::judge(|| restart_a_source_over_an_unreadable_write(seed));
+        assert!(!failures.iter().any(|it| it.kind.contains("is outdated")), "it is outdated");
+    }
+}
+
+fn restart_a_source_over_an_unreadable_write(seed: u64) {
+    let mut setup = Setup::new(seed, Layout::dense(8));
     setup.config.store.paging = Default::default();
     let mut pair = Pair::level_with(setup);
     pair.split_writing(A, &[0, 1], &[]);
