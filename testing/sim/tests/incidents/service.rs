@@ -922,3 +922,62 @@ fn a_move_is_audited_although_the_sellers_daemon_restarts_meanwhile() {
         assert_eq!(Vec::from_iter(ends.map(|it| it.0)), [ServiceStep::Move]);
     }
 }
+
+/// Open: T170a.
+#[test]
+#[should_panic = "A confirms a stop, and serves"]
+fn a_stop_waits_for_the_units_of_a_dead_runner() {
+    let mut depot = depot();
+    (depot.ailments[A].runner_is_silent, depot.ailments[A].runner_lags) = (true, true);
+    depot.pair.leave(A);
+    assert!(depot.ask(A, Ask::Stop).is_err());
+}
+
+/// Open: T178.
+#[test]
+#[should_panic = "both sell on"]
+fn a_woken_seller_makes_way_although_its_service_has_restarted() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    depot.tills_are_cut = true;
+    depot.pause_daemon(A, true);
+    depot.until(|it| it.sellers().contains(&B));
+    depot.run_for(5);
+    depot.pause_daemon(A, false);
+    depot.ailments[A].unit_fails = true;
+    depot.run_for(1);
+    depot.ailments[A].unit_fails = false;
+    depot.until(|it| it.sellers() == [A, B]);
+    depot.tills_are_cut = false;
+    depot.run_for(10);
+    assert_ne!(depot.sellers(), [A, B], "both sell on");
+}
+
+/// Open: T179.
+#[test]
+#[should_panic = "the standby sells without"]
+fn a_seller_that_keeps_failing_in_a_cut_is_not_taken_for_dead() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    depot.run_for(20);
+    depot.ailments[A].unit_fails = true;
+    depot.run_for(60);
+    assert_ne!(depot.sellers(), [B], "the standby sells without the cut's sales");
+}
+
+/// Open: T131a.
+#[test]
+#[should_panic = "a refused stop has stopped the seller"]
+fn a_stop_that_a_stopping_peer_refuses_leaves_the_seller_alone() {
+    for seed in 1..10 {
+        let mut depot = Depot::serving(seed, Depot::usual_plan());
+        depot.pair.cut_link();
+        depot.tills_are_cut = true;
+        depot.until(|it| it.sellers() == [A, B]);
+        depot.ailments[B].mount_is_busy = true;
+        depot.pair.heal_link();
+        depot.until(|it| it.sellers() == [A]);
+        assert!(depot.ask(A, Ask::Stop).is_err());
+        assert_eq!(depot.sellers(), [A], "a refused stop has stopped the seller");
+    }
+}
