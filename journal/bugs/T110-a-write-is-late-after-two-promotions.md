@@ -15,6 +15,8 @@ A leader refuses its peer's late writes in each block that it has changed alone,
 
 None. In the story, a pause of 1 s begins 2 ms after the promotion, with no link. Another run looks alike to both nodes. There the write is sent as the pause begins, the promotion comes 2 ms later, and the peer's clock runs 0.4% fast. That write must not land on the promoted volume, and clocks need agree only within a tenth.
 
+An independent review does not accept that as a proof. In the story nobody has changed the block's contents, so the write could land in both runs. Comparing contents, or the kernel's times of arrival, has not been tried.
+
 ## What else was tried
 
 For a pause that begins a second later: dates by the two clocks worked, but were unsafe ([N201](N201-a-stalled-disk-fails-a-newer-write.md)).

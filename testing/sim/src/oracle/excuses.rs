@@ -485,7 +485,9 @@ impl Oracle {
             Ask::Write | Ask::Zero | Ask::Discard | Ask::Allocate => Export::Volume,
         };
         // While nothing else is wrong, a node without a disk serves the volume from its peer's.
-        let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;
+        let has_no_other_disk = watched.on_its_own.since(began)
+            || watched.has_lone_sale.since(began)
+            || export != Export::Volume;
         // A disk that only hangs is waited for, unless an operator ends that. Clocks differ a little.
         let waited = self.instant.0.saturating_sub(request.asked_at);
         let may_give_up = waited >= self.config.last_disk_timeout.mul_f64(0.98)

@@ -590,6 +590,7 @@ impl Oracle {
                 client.ahead_since.take_if(|since| *since > overruled);
                 client.has_read_doubt = false;
             }
+            self.nodes.iter_mut().for_each(|it| it.has_lone_sale.set(false, self.tick));
             let calm = calm && !self.nodes.iter().any(|node| node.is_troubled_since(self.tick));
             self.nodes.iter_mut().filter(|_| calm).for_each(|n| n.on_its_own.set(false, self.tick));
             calm.then(|| self.forget_damage());

@@ -167,6 +167,8 @@ struct Watched {
     not_connected: Spell,
     /// Something other than its own disk has gone wrong since the pair was last connected.
     on_its_own: Spell,
+    /// It has acknowledged a write alone since the pair was last level.
+    has_lone_sale: Spell,
     /// An operator has asked for something that sends its clients away.
     evicting: Spell,
 

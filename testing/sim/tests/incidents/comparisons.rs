@@ -45,7 +45,9 @@ fn sell_until_copies(pair: &mut Pair, side: Side, count: usize) -> u32 {
             0 => pair.start_zero(side, cells),
             _ => pair.start_write(side, cells),
         };
+        let began = pair.now();
         sales += u32::from(pair.wait_for(request).is_ok());
+        assert!(pair.now() - began < millis(8), "a sale waits for the comparison");
     }
     sales
 }

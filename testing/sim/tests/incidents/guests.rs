@@ -379,6 +379,12 @@ fn a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restar
     assert!(!is_refused, "the host's clients never wrote that block");
 }
 
+#[test]
+fn a_late_write_does_not_land_on_a_newer_one_that_thousands_have_followed() {
+    let (mut pair, _) = guest_that_wrote(15);
+    assert_overtaken_in_a_pause(&mut pair, 3, |pair| (0..4200).for_each(|_| _ = pair.write(A, 4)));
+}
+
 /// A long trim goes in pieces, and its last comes after the switch.
 #[test]
 fn writes_that_a_guests_switch_brings_back_overtake_none_of_its_later_ones() {
