@@ -21,7 +21,7 @@ A setting's last value in the log goes before that file's.
 
 ## What else was tried
 
-At first only entries later than the file counted, and all were loaded at once. An independent test found that a clock which had been ahead then hid a change, and that a log of 127 MiB took 636 MiB.
+At first only entries later than the file counted, and all were loaded at once. An independent test found that a clock which had been ahead then hid a change, and that a log of 127 MiB took 636 MiB. A second test found that an entry which still waited for the log hid one too, so those now count (`a_start_audits_the_undoing_of_a_change_whose_entry_still_waits`).
 
 ## Test
 

@@ -175,6 +175,24 @@ fn a_start_audits_the_undoing_of_a_change_that_an_earlier_release_has_logged() {
 }
 
 #[test]
+fn a_start_audits_the_undoing_of_a_change_whose_entry_still_waits() {
+    let pair = depot().start();
+    let (a, log) = (&pair.a, pair.a.settings.dir.join("audit.log"));
+    a.run("set", &["reserve=5%"]).ok();
+    // A directory cannot be written as a log.
+    fs::rename(&log, log.with_extension("aside")).unwrap();
+    fs::create_dir(&log).unwrap();
+    a.run("set", &["reserve=6%"]).ok();
+    a.stop();
+    fs::remove_dir(&log).unwrap();
+    fs::rename(log.with_extension("aside"), &log).unwrap();
+    a.run("set", &["reserve=5%"]).ok();
+    a.start();
+    a.run("set", &["hold_grace=20s"]).ok();
+    assert_one(&settled(a), "setting", json!({"key": "reserve", "old": "6%", "new": "5%"}));
+}
+
+#[test]
 fn fleet_set_reaches_both_nodes_by_an_inventory_from_before_two_rotations() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());

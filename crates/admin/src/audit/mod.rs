@@ -47,20 +47,29 @@ pub struct Audit {
     pub waiting: Vec<Event>,
 }
 
-/// The value to which the log last saw each setting go. `None` is the default.
-pub fn last_settings(path: &Path) -> io::Result<BTreeMap<String, Option<String>>> {
+/// The value to which the log last saw each setting go. `None` is the default. Entries that still wait
+/// count too, so the witness must be older than this call.
+pub fn last_settings(
+    path: &Path,
+    witness: Witness,
+) -> io::Result<BTreeMap<String, Option<String>>> {
     let mut values = BTreeMap::new();
     let Some(file) = open(path)? else { return Ok(values) };
     let length = file.metadata()?.len();
     let mut chain = Chain::new(BufReader::new(file), Anchor::default(), length, 0);
+    let mut take = |act| {
+        if let Act::Setting { key, new, .. } = act {
+            values.insert(key, new);
+        }
+    };
     while let Some(line) = chain.next_line()? {
         if let Line::Sound(entry) = line
             && entry.event.name == "setting"
-            && let Some(Act::Setting { key, new, .. }) = entry.event.act()
         {
-            values.insert(key, new);
+            entry.event.act().into_iter().for_each(&mut take);
         }
     }
+    witness.deeds.into_iter().for_each(|it| take(it.act));
     Ok(values)
 }
 

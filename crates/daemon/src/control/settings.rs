@@ -73,8 +73,9 @@ pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
         let _first = handle.in_effect.lock();
         locked.send(())?;
         // Release 0.2.0 logs changes without noting the values, and a node may have gone back to it.
-        let log = handle.directory.audit_log();
-        let logged = handle.apart.spawn("keys", move || audit::last_settings(&log)).wait()?;
+        let (log, witness) = (handle.directory.audit_log(), handle.witness()?);
+        let logged =
+            handle.apart.spawn("keys", move || audit::last_settings(&log, witness)).wait()?;
         for (key, value) in logged.unwrap_or_default() {
             match value {
                 Some(value) if is_abridged(&value) => {}
