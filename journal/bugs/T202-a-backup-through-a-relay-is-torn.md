@@ -33,4 +33,4 @@ A program that closes a backup without `NBD_CMD_DISC`, and within an hour begins
 
 ## What an independent test of the fix found
 
-A probe through the same relay used the note up, and so did a reconnection to a snapshot that read nothing. The note now outlasts both (`a_reconnection_that_reads_nothing_finishes_no_backup`).
+A probe through the same relay used the note up, and so did a reconnection to a snapshot that read nothing, and then another reader of it. Only time ends a note now (`no_other_connection_finishes_a_snapshots_broken_backup`).

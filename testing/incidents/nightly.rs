@@ -462,13 +462,16 @@ fn a_tool_that_disconnects_after_an_error_gets_no_later_moment() {
 }
 
 #[test]
-fn a_reconnection_that_reads_nothing_finishes_no_backup() {
+fn no_other_connection_finishes_a_snapshots_broken_backup() {
     let pair = depot().start();
     let run = |script: &str| on(&pair, &pair.a, script).ok();
     let open = || pair.a.connect(&pair.a.uri().address.export("depot@s"), PATIENCE).unwrap();
     run("a snapshot s");
     open().read(0, 512).unwrap();
     open().hang_up();
+    let mut other = open();
+    other.read(0, 512).unwrap();
+    other.disconnect().unwrap();
     run("a release s --yes; a snapshot s");
     assert!(open().read(512, 512).is_err(), "it has read a later moment");
 }

@@ -21,10 +21,8 @@ const RETRY_SECONDS: u64 = 120;
 
 /// How a backup's connection has ended.
 pub(super) enum End {
-    /// By the client's own word, with no error before that.
+    /// By the client's own word, with no error before that. Or it has had no answer to keep.
     Finished,
-    /// Before any answer.
-    Unused,
     /// After an error. A tool that tries again disconnects politely first.
     Failed,
     /// By a local program, without a word. It may have finished, and will then begin its next backup
@@ -108,13 +106,9 @@ impl Backups {
 
     pub(super) fn end(&mut self, id: ClientId, end: End) {
         let Some(backup) = self.open.remove(&id) else { return };
-        // This one has taken over from those of its snapshot.
-        if backup.snapshot.is_some() && !matches!(end, End::Unused) {
-            self.broken.retain(|it| !(is_namesake(&backup, it) && it.snapshot == backup.snapshot));
-        }
         let after = |seconds| Some(unix_time().as_secs() + seconds);
         let (until_unix_seconds, first_offset) = match end {
-            End::Finished | End::Unused => return self.save(),
+            End::Finished => return self.save(),
             End::Failed => (after(RETRY_SECONDS), None),
             End::HungUp => (after(ADDRESS_SECONDS), backup.first_offset),
             End::Broken => (None, None),

@@ -604,7 +604,7 @@ impl Client {
                 End::HungUp
             }
             Some(false) => End::Broken,
-            None => End::Unused,
+            None => End::Finished,
         }
     }
 
