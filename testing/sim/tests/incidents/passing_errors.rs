@@ -362,7 +362,11 @@ fn beside_a_large_replica(setup: Setup) -> Pair {
 
 /// The link is cut, B's disk is full, and A needs several flaps to read what B's replica has.
 fn beside_a_replica_that_is_slow_to_read() -> Pair {
-    let mut setup = Setup::new(1, Layout::dense(5000));
+    beside_a_slow_replica_with(None)
+}
+
+fn beside_a_slow_replica_with(reserve_blocks: Option<u32>) -> Pair {
+    let mut setup = Setup { reserve_blocks, ..Setup::new(1, Layout::dense(5000)) };
     setup.config.store.paging.cached_pages = 1024;
     let mut pair = beside_a_large_replica(setup);
     pair.separate();
@@ -406,6 +410,14 @@ fn the_peers_reading_outlasts_a_lost_link() {
     assert_eq!(pair.read(A, 2990), sale);
 }
 
+fn sell_all_the_rest(pair: &mut Pair) {
+    let cells = pair.layout().cells() / 5000;
+    for first in (3000..5000).step_by(20) {
+        let write = pair.start_write(B, first * cells..(first + 20) * cells);
+        pair.wait_for(write).unwrap();
+    }
+}
+
 /// Part of the replica goes. After `meanwhile`, a block of the rest rots on A, and B sells on.
 fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
     let mut pair = beside_a_replica_that_is_slow_to_read();
@@ -417,11 +429,7 @@ fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
     pair.run_for(millis(5000));
     assert!(pair.damage_block(A, 1000, true));
     pair.heal_until(State::Diverged);
-    let cells = pair.layout().cells() / 5000;
-    for first in (3000..5000).step_by(20) {
-        let write = pair.start_write(B, first * cells..(first + 20) * cells);
-        pair.wait_for(write).unwrap();
-    }
+    sell_all_the_rest(&mut pair);
     pair.separate();
     let replica = Export::Copy(crate::only_copy(&pair, B).id);
     assert!(pair.try_read(B, replica, 1000).is_err(), "that block stays");
@@ -441,6 +449,8 @@ fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
         gives_up_replica_within(pair, 4);
         pair.separate();
         pair.run_for(millis(310_000));
+        // Beside the slow disk, a sale would first run into what is left of K37.
+        pair.set_disk_latency(A, millis(1));
     });
 }
 
@@ -452,6 +462,15 @@ fn no_sale_fails_while_a_large_replica_is_read() {
     pair.heal_link();
     pair.run_for(millis(20_000));
     pair.write(B, 4999);
+}
+
+/// Open: what is left of K37. The seller leaves its slow peer, and nothing can go without the link.
+#[test]
+#[should_panic = "NoSpace"]
+fn no_sale_fails_beside_a_replica_whose_source_stays_slow() {
+    let mut pair = beside_a_slow_replica_with(Some(64));
+    pair.heal_until(State::Diverged);
+    sell_all_the_rest(&mut pair);
 }
 
 /// Open: what is left of K37.
