@@ -472,6 +472,7 @@ fn no_other_connection_finishes_a_snapshots_broken_backup() {
     let mut other = open();
     other.read(0, 512).unwrap();
     other.disconnect().unwrap();
+    open().read(512, 512).unwrap();
     run("a release s --yes; a snapshot s");
     assert!(open().read(512, 512).is_err(), "it has read a later moment");
 }

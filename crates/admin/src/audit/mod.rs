@@ -57,6 +57,7 @@ pub fn last_settings(
     let Some(file) = open(path)? else { return Ok(values) };
     let length = file.metadata()?.len();
     let mut chain = Chain::new(BufReader::new(file), Anchor::default(), length, 0);
+    let mut unseen = Unseen::new(&witness.deeds);
     let mut take = |act| {
         if let Act::Setting { key, new, .. } = act {
             values.insert(key, new);
@@ -66,10 +67,11 @@ pub fn last_settings(
         if let Line::Sound(entry) = line
             && entry.event.name == "setting"
         {
+            unseen.see(&entry.event);
             entry.event.act().into_iter().for_each(&mut take);
         }
     }
-    witness.deeds.into_iter().for_each(|it| take(it.act));
+    unseen.into_news(Logged::default()).iter().filter_map(Event::act).for_each(take);
     Ok(values)
 }
 

@@ -121,7 +121,11 @@ impl Backups {
         if !backup.is_process {
             backup.until_unix_seconds.get_or_insert(unix_time().as_secs() + ADDRESS_SECONDS);
         }
-        self.broken.retain(|it| !(is_namesake(&backup, it) && may_follow(&backup, it)));
+        let end = |it: &OpenBackup| it.until_unix_seconds.unwrap_or(u64::MAX);
+        self.broken.retain(|it| {
+            let is_alike = (it.snapshot, it.first_offset) == (backup.snapshot, backup.first_offset);
+            !(is_namesake(&backup, it) && is_alike && end(it) <= end(&backup))
+        });
         self.broken.push(backup);
         self.broken.drain(..self.broken.len().saturating_sub(MOST_BROKEN));
     }
