@@ -17,3 +17,7 @@ In the first, going on loses nothing. The switch drops only what that sale had o
 ## Test
 
 `a_block_that_a_resync_went_on_without_arrives_whenever_it_can_be_read` holds the first run, through a cut, a power loss and a resync the other way. It passed with no change to the code.
+
+## Cost
+
+None, since nothing was changed.

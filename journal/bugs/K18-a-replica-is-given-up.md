@@ -42,4 +42,4 @@ A later cut has only the `reserve` for its sales, where it had all of the replic
 
 With 200 ms for each operation of the peer's disk, one test's sale failed in a meeting that took over 2 s. That node did not measure its room, and so met again for each slice. One that measures, as the daemon does, leaves such a peer, and then uses up its reserve. Keeping the disk full until the slices would fit again was tried, and changed nothing.
 
-`no_sale_fails_beside_a_replica_whose_source_stays_slow` is expected to fail. The first test is about rot, and now sells beside a quick disk.
+`no_sale_fails_beside_a_replica_whose_source_stays_slow` is expected to fail. So is the first case. Its twin sends the sale again, and goes on to check for rot.

@@ -21,3 +21,7 @@ No fix was tried. [N159](N159-a-rebuilt-server-lets-its-old-holder-in.md) covers
 The second run of each must be let in. To refuse all until an operator allows them only hands the same question to that operator, and stops sales in a recovery.
 
 An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.
+
+## Cost
+
+None, since nothing was changed.

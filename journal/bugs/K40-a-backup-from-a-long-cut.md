@@ -26,3 +26,7 @@ Its own volume lacks the sales from before the rollback, and its peer's lacks th
 ## Tests
 
 `a_backup_from_a_long_cut_needs_no_operator` is expected to fail. The rollback is in `a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_decides`.
+
+## Cost
+
+None, since nothing was changed.

@@ -20,7 +20,7 @@ A zone of the log is used again with the sectors that went bad while it held dat
 That fix lost data, as [K19](K19-an-unreadable-end-of-the-log-is-overwritten.md) and
 [T116](T116-a-blind-start-drops-commits.md) showed, so a node refuses again. T116 says what else was weighed.
 `a_node_starts_although_two_sectors_after_its_log_are_bad` is expected to fail. None of 16,000 random schedules
-showed it, and seed 7800386 did.
+showed it, and seed 7800386 did. So did one of 22,500 later ones, 88300093 `--swarm`, and seed 461 `--restores` does in `make test`.
 
 ## Cost
 

@@ -18,3 +18,7 @@ None has been tried. The seller could also wait while its peer stops.
 ## Test
 
 `a_stop_that_a_stopping_peer_refuses` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

@@ -18,3 +18,7 @@ None has been tried. That runner could report `Stopping` while it clears up.
 ## Test
 
 `a_stop_waits_for_the_units_of_a_dead_runner` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

@@ -18,3 +18,7 @@ None has been tried. The mark of the outage could pass to the next run, as the s
 ## Test
 
 `a_woken_seller_makes_way_although` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

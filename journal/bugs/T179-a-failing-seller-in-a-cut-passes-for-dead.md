@@ -18,3 +18,7 @@ None has been tried. It could go on telling the standby that it lives. Nobody wo
 ## Test
 
 `a_seller_that_keeps_failing_in_a_cut` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

@@ -180,11 +180,13 @@ fn a_snapshot_outlasts_an_unreadable_write_in_its_commit() {
 #[test]
 #[should_panic(expected = "it is outdated")]
 fn an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk() {
-    for seed in 0..16 {
-        let (_, failures) =
-            twinvol_sim::failure::judge(|| restart_a_source_over_an_unreadable_write(seed));
-        assert!(!failures.iter().any(|it| it.kind.contains("is outdated")), "it is outdated");
-    }
+    let run =
+        |seed| twinvol_sim::failure::judge(|| restart_a_source_over_an_unreadable_write(seed));
+    let kinds = Vec::from_iter((0..16).flat_map(|seed| run(seed).1).map(|it| it.kind));
+    let known = ["is outdated, but nobody", "reports a loss, but nobody", "a copy for no reason"];
+    let others = kinds.iter().filter(|kind| !known.iter().any(|it| kind.contains(it)));
+    assert_eq!(Vec::from_iter(others), [""; 0]);
+    assert!(!kinds.iter().any(|it| it.contains(known[0])), "it is outdated");
 }
 
 fn restart_a_source_over_an_unreadable_write(seed: u64) {

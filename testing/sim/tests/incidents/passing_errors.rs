@@ -410,16 +410,27 @@ fn the_peers_reading_outlasts_a_lost_link() {
     assert_eq!(pair.read(A, 2990), sale);
 }
 
-fn sell_all_the_rest(pair: &mut Pair) {
-    let cells = pair.layout().cells() / 5000;
+/// Returns how often a sale was refused for lack of room, and sent again.
+fn sell_all_the_rest(pair: &mut Pair) -> u32 {
+    let (cells, mut refusals) = (pair.layout().cells() / 5000, 0);
     for first in (3000..5000).step_by(20) {
-        let write = pair.start_write(B, first * cells..(first + 20) * cells);
-        pair.wait_for(write).unwrap();
+        loop {
+            let write = pair.start_write(B, first * cells..(first + 20) * cells);
+            let Err(error) = pair.wait_for(write) else { break };
+            refusals += 1;
+            assert!(error == twinvol_mirror::RequestError::NoSpace && refusals < 20, "{error:?}");
+            pair.run_for(millis(3000));
+        }
     }
+    refusals
 }
 
 /// Part of the replica goes. After `meanwhile`, a block of the rest rots on A, and B sells on.
 fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
+    assert_eq!(refusals_as_it_is_read_again_after(meanwhile), 0, "sales got NoSpace");
+}
+
+fn refusals_as_it_is_read_again_after(meanwhile: impl Fn(&mut Pair)) -> u32 {
     let mut pair = beside_a_replica_that_is_slow_to_read();
     let sale = pair.read(A, 1000);
     assert!(gives_up_replica_within(&mut pair, 200), "the replica stays");
@@ -429,11 +440,12 @@ fn is_read_again_after(meanwhile: impl Fn(&mut Pair)) {
     pair.run_for(millis(5000));
     assert!(pair.damage_block(A, 1000, true));
     pair.heal_until(State::Diverged);
-    sell_all_the_rest(&mut pair);
+    let refusals = sell_all_the_rest(&mut pair);
     pair.separate();
     let replica = Export::Copy(crate::only_copy(&pair, B).id);
     assert!(pair.try_read(B, replica, 1000).is_err(), "that block stays");
     assert_eq!(pair.read(A, 1000), sale);
+    refusals
 }
 
 #[test]
@@ -441,17 +453,24 @@ fn the_reading_starts_afresh_after_a_long_break() {
     is_read_again_after(|pair| pair.run_for(millis(601_000)));
 }
 
+fn two_long_breaks(pair: &mut Pair) {
+    pair.run_for(millis(310_000));
+    gives_up_replica_within(pair, 4);
+    pair.separate();
+    pair.run_for(millis(310_000));
+}
+
 /// K18.
 #[test]
 fn the_reading_starts_afresh_after_breaks_that_are_long_together() {
-    is_read_again_after(|pair| {
-        pair.run_for(millis(310_000));
-        gives_up_replica_within(pair, 4);
-        pair.separate();
-        pair.run_for(millis(310_000));
-        // Beside the slow disk, a sale would first run into what is left of K37.
-        pair.set_disk_latency(A, millis(1));
-    });
+    refusals_as_it_is_read_again_after(two_long_breaks);
+}
+
+/// Open: what is left of K37.
+#[test]
+#[should_panic = "sales got NoSpace"]
+fn no_sale_fails_beside_a_replica_whose_source_is_slow_to_meet() {
+    is_read_again_after(two_long_breaks);
 }
 
 /// K37.
@@ -470,7 +489,7 @@ fn no_sale_fails_while_a_large_replica_is_read() {
 fn no_sale_fails_beside_a_replica_whose_source_stays_slow() {
     let mut pair = beside_a_slow_replica_with(Some(64));
     pair.heal_until(State::Diverged);
-    sell_all_the_rest(&mut pair);
+    assert_eq!(sell_all_the_rest(&mut pair), 0, "sales got NoSpace");
 }
 
 /// Open: what is left of K37.
