@@ -1,6 +1,6 @@
 # H13: Under memory pressure the mount stands still for up to 37 s
 
-Status: fixed
+Status: open in part
 Found by: the review of fd06d48.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # N411: A cut leaves a copy of a write that the follower has made again
 
-Status: fixed
+Status: open in part
 Found by: a storm on 500 machines. 58 pairs whose writer was the follower each got one copy of writes in flight, with no crash.
 
 ## Cause

@@ -48,7 +48,7 @@ The loser is paused just as it has switched to a promoted volume, and the link i
 
 ## Tests
 
-The stories that are named above and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+The stories that still fail, such as `a-doubt-copy-with-no-doubt`, have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_failure` demands their failure.
 `a-first-write-that-no-memo-has` showed that fence on a node whose disk is out, which [N54](N54-a-guests-unanswered-write.md) has ended.
 
 ## What is left

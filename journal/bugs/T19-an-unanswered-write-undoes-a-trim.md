@@ -1,6 +1,6 @@
 # T19: An older, unanswered write undoes an acknowledged trim
 
-Status: fixed
+Status: open in part
 Found by: an independent test that recorded clients under faults.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # T85: A write that sat through a pause undoes a trim of its hole
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the fixes for T3 and T19.
 
 ## How it showed
