@@ -31,7 +31,6 @@ From reading the core:
 - After promotions, the two nodes' counts in `diff` can disagree.
 - `empty` sometimes says that the volume would not fit, 15 s after the peer has freed enough.
 - Without birth times, a `chown` and then a return to 0.2.0 give a false `WRITES_MAY_BE_LOST`.
-- Seed 1000009600439 `--lasting` closed a connection without need at fbbf2c2a. It was not traced.
 - One full disk stayed `DISK_FULL` although the replica would have fitted. `most_to_fetch` may be too high.
 - The oracle judges only the first slice of a replica that is given up.
 - A salvage around a ruined frame of a merge lacks the peer's merged blocks, and does not count them.

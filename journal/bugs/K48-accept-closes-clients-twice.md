@@ -1,6 +1,6 @@
 # K48: `accept` closes clients twice, and reads fail after it or a restore
 
-Status: open in part
+Status: fixed
 Found by: the simulator. [N74](N74-needless-refusals.md) listed the stories, most of them untraced.
 
 ## Causes
@@ -24,7 +24,10 @@ Seed 17000778001137 `--holds` had the same steps. Its story, `an-accept-after-a-
 
 None is known.
 
-## What is left
+## After a restart
 
-After a restart, the memo names a generation that the disk has never heard of. Nothing then shows that the write in doubt is no sale of a backup, so clients are still closed twice: `a-client-is-closed-after-a-failed-disk-and-an-accept`.
-`experiments/lower-an-accepted-watermark.patch` takes the write out at the next meeting. The story then fails with 1 of 64 seeds, not 34. It was left out, since a hello has given the old watermark by then. The memo would have to keep that generation's parents, in a new format.
+The memo then names a generation that the disk has never heard of, so the write in doubt still goes into the watermark, and the next meeting closed all clients again. Seed 1000009600439 `--lasting` was this, with a full disk.
+Taking the write out of the watermark at that meeting was tried, and left out: a hello has given the old one by then.
+
+The watermark is now left alone. A follower closes all its clients only if the peer lacks a write of it that no meeting has found to be unanswered. A client that has read such a write is still closed.
+`a-client-is-closed-after-a-failed-disk-and-an-accept` and `a-client-is-closed-after-a-full-disk-and-an-accept` failed with 34 and 25 of their 64 seeds, and now fail with none.

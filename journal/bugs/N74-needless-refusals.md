@@ -61,7 +61,7 @@ The stories that still fail, such as `a-doubt-copy-with-no-doubt`, have a `known
 
 About one fresh schedule in 20,000 still has a lesser failure, and those of the last runs were not traced. Among them are 82081139 `--restores`, 82193320 and 79008613 `--holds` at 6e431fa or later, and 73500494 `--lasting`, a false divergence.
 
-Seed 710001031 closes a client without need after an `accept`. Its story, `a-client-is-closed-after-a-failed-disk-and-an-accept`, fails with 41 of 64 seeds, and with 38 at 74529b7.
+Seed 710001031 closes a client without need after an `accept`. Its story, `a-client-is-closed-after-a-failed-disk-and-an-accept`, failed with 41 of 64 seeds, and with 38 at 74529b7. K48 has since ended that.
 
 Of 50,000 fresh schedules at 218fb709, none had a grave failure and five had a lesser one. Only the last row was traced.
 
