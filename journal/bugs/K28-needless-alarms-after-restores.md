@@ -10,10 +10,20 @@ The follower knows which generation it has made again, and now leaves those writ
 
 `a-false-divergence-after-an-accept` failed with 54 of its 64 seeds, and now fails with none.
 
-## After two restores: open
+## After two restores: fixed
 
-The pair has become level with the leader's form of a write, and then a backup with the lone form is put back. The rule above does not help: 21 of the 64 seeds of `a-false-divergence-after-two-restores` fail with or without it.
-`experiments/made-again-is-not-written.patch` lets the leader say that it has not written. It then follows, and the nodes meet again and again without a switch, since its form is no longer in doubt. The history would have to say that two numbers are one write. That was not built. Both versions are kept.
+The pair has become level with the leader's form of a write, and then a backup with the lone form is put back.
+A first try only let the leader say that it had not written. The nodes then met again and again without a switch, since its form was no longer in doubt.
+
+The hello names the writes that were made again, and the leader has receipts for them. If the peer lacks nothing else, it puts those back in doubt, until the next meeting. It then follows, and its switch has a proof.
+`a-false-divergence-after-two-restores` failed with 21 of its 64 seeds, and now fails with none.
+
+## What is left
+
+`a-second-restore-widens-a-loss` has another cause. Its nodes remember only 8 generations, where real ones remember 4,096, and its backup is older than those. It fails with 36 of 64 seeds, and with none if they remember the usual number.
+A bounded history cannot tell such a backup from one with a write that the peer never had, so both versions are kept.
+
+By the code, the fix above does not help beside 0.2.0, or once a cut has caught a write during that resync.
 
 ## K31: no bug
 

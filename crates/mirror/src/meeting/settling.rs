@@ -138,6 +138,8 @@ impl<'a> Hellos<'a> {
             let knew_of_import = versions.would_import_over_replica(peer.tip);
             theirs.copies.hear(versions, &ours.copies)?;
             versions.memo_mut().find_losses(&peer, &name, &its_open);
+            let remade = theirs.retries.remade.as_deref().unwrap_or_default();
+            versions.doubt_remade_again(remade, peer.tip);
             versions.settle(&peer);
             versions.memo_mut().raise_watermark_to_base();
             versions.memo_mut().forget_settled_unsure();

@@ -4,11 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use twinvol_history::WriteNumber;
+use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::Record;
 
 use super::notes::{self, REMADE};
-use super::progress::Finding;
+use super::progress::{Doubt, Finding};
 use super::receipts::{Receipt, Receipts};
 use super::state::Versions;
 
@@ -39,6 +39,32 @@ impl Versions {
             .filter(|(_, it)| has(it.write_number) && !is_common(it.write_number))
             .map(|(_, it)| it.id)
             .collect()
+    }
+
+    /// The pair was level with this node's form of such writes, and the peer has been restored to a
+    /// backup with its own. If it lacks nothing else, they are in doubt again, so this side has not written.
+    ///
+    /// Their blocks are no longer known, nor needed: the peer lacks the base, so no marks are used.
+    pub(crate) fn doubt_remade_again(&mut self, ids: &[u64], peers_tip: &Tip) {
+        // Each meeting must show it anew, since the peer may have lost its form meanwhile.
+        self.progress.doubt.retain(|write| !write.blocks.is_empty());
+        if ids.is_empty() || self.changed_covers(peers_tip) || !self.doubt().is_empty() {
+            return;
+        }
+        let (ids, finding) = (BTreeSet::from_iter(ids), Finding::Kept);
+        let doubt =
+            {
+                let [is_common, peer_has] =
+                    [self.base(), peers_tip].map(|it| self.history.any_has([it]));
+                let remade =
+                    self.receipts().filter(|it| ids.contains(&it.id)).map(|it| it.write_number);
+                Vec::from_iter(remade.filter(|&it| is_common(it) && !peer_has(it)).map(
+                    |write_number| Doubt { write_number, blocks: 0..0, common: true, finding },
+                ))
+            };
+        if self.first_beyond(self.tip(), peers_tip, doubt.iter()).is_none() {
+            self.progress.doubt = doubt;
+        }
     }
 
     /// This node is about to follow a volume that has these.
