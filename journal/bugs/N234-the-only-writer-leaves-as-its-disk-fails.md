@@ -17,7 +17,9 @@ A write that has been made alone fails with its disk, since it may or may not be
   The story `the-only-writer-leaves-as-its-disk-fails` no longer fails. Without the wait for that commit, it still did with 1 seed of 64.
 - **Fixed:** a leader's disk broke after its write was durable, and before it left (seed 11000000000066 `--switches`). It now makes that commit too.
 - **Open:** the disk works until the node has left, and refuses the first lone write. The story `the-only-writer-leaves-as-its-disk-fills` lists that as known.
-  To send that write through the peer, the node would have to disown a generation that its disk may hold. That was not built.
+  To send that write through the peer, the node would have to disown a generation that its disk may hold.
+  `experiments/disown-a-first-lone-write.patch` does that. No request fails in either story then, but a full disk comes back with that generation: all 4 seeds that were traced ended diverged, with the seller outdated. That is worse than one error, so it was left out.
+  The memo would have to name the disowned generation, in a new format, and the returning disk would have to put its writes in doubt.
   A failed commit may have landed. If that disk came back, it and the peer would each have a lone write, and the pair would be diverged, with the seller's side outdated. The window is one commit long: after it, the peer lacks a sale, and the error is needed.
 
 ## Cost
