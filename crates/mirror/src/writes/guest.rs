@@ -16,6 +16,10 @@ use crate::out::Out;
 use crate::versions::Versions;
 use crate::wire::require;
 
+/// The leader can have only so many writes in doubt, through all cuts until the pair is level. One
+/// trial is enough to end the need for them.
+const MOST_TRIALS: usize = 16;
+
 impl Writes {
     /// The peer has failed a forwarded write, or has made it alone.
     pub(crate) fn written(
@@ -73,6 +77,11 @@ impl Writes {
         let forwarded = self.forwarded.range(..=self.last_trial).map(|(_, it)| it);
         (forwarded.chain(self.noting.iter().map(|(_, it)| it)))
             .any(|it| it.is_trial && overlap(&it.span.blocks(), &write.span.blocks()))
+    }
+
+    pub(super) fn has_most_trials(&self) -> bool {
+        let mut trials = self.forwarded.range(..=self.last_trial).filter(|(_, it)| it.is_trial);
+        trials.nth(MOST_TRIALS - 1).is_some()
     }
 
     /// The queue stands behind a trial that only waits for the memo.

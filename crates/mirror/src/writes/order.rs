@@ -115,6 +115,7 @@ impl Writes {
                 {
                     break;
                 }
+                (_, Route::Forward { is_guest: true }) if self.has_most_trials() => break,
                 (_, Route::Lead { defers_trims: true, .. }) if next.would_begin_trim(versions) => {
                     break;
                 }
