@@ -1,6 +1,6 @@
 # T189: After a guest's short pause, an old write lands on a newer one
 
-Status: open
+Status: fixed
 Found by: an independent test of the fixes for late writes. 0.2.0 does the same.
 
 ## How it shows
@@ -11,14 +11,29 @@ A node whose disk is out pauses for under 250 ms, and its host's client writes a
 
 A pause counts only if the peer may have given up meanwhile. A host never waits for its guest.
 
+## Why the checks missed it
+
+The history is linearizable, and the scripted pauses of a guest outlasted the link timeout.
+
 ## Fix
 
-None has been tried.
+A host pings its guest for its own clients' writes. It answers them once the guest has replied, or once the pause is so long that the guest will count its waiting writes as late. So in a short pause both writes stay in flight, as they do in a level pair.
+It does that only on a shared volume, while the guest has clients.
 
-## Test
+The guest gives that length in a new, optional field of its pulse. For 0.2.0, half of the host's `link_timeout` stands for it.
+Beside an impatient host, a guest went by its last lease, which could be a long one from before. It now goes by its own `patience` if that is shorter.
 
-`a_guests_write_that_sat_through_a_short_pause_lands_on_no_newer_one` is expected to fail.
+## What else was tried
+
+At first the host worked the length out from its own settings. With that old lease, the write still landed after a pause of 25 ms, and unequal settings would have done the same.
+
+A lower threshold on the guest was only considered. It cannot tell a write that was sent before the host's from one sent after it, so it would fail both, at each hiccup of a busy machine.
+
+## Tests
+
+`a_guests_write_that_sat_through_a_short_pause_lands_on_no_newer_one` and `no_length_of_a_guests_pause_lets_its_write_land_on_an_acknowledged_one` fail without the wait.
+`a_write_that_waits_on_a_briefly_paused_guest_lands_on_no_newer_one` does it with real daemons.
 
 ## Cost
 
-None.
+Such a host's write takes at least a round trip. At a cut or a pause it waits up to half of `link_timeout`, or as the only writer up to three quarters of a short `patience`.

@@ -235,3 +235,23 @@ fn a_sync_that_the_kernel_asks_for_again_fails_the_disk() {
     assert!(tracer.count("INJECTED") > 0);
     pair.a.wait_for("failed");
 }
+
+/// T189. The pause ends as soon as the host has answered.
+#[test]
+fn a_write_that_waits_on_a_briefly_paused_guest_lands_on_no_newer_one() {
+    wait_for_turn();
+    let disk = FaultyDisk::new();
+    let pair = with_data_in(depot(), Side::B, &disk.join("data"));
+    let (mut hosts, mut guests) = (pair.a.client(), pair.b.client());
+    disk.fail();
+    for block in 100..103 {
+        guests.write(block * BLOCK, &[1; 4096]).unwrap();
+        pair.b.wait_for("failed");
+        assert!(pair.b.pause());
+        Record::default().send(&mut guests, block..block + 1).unwrap();
+        hosts.write(block * BLOCK, &[2; 4096]).unwrap();
+        pair.b.resume();
+        guests.halves().1.receive().unwrap();
+        assert!(hosts.read(block * BLOCK, 4096).unwrap() == [2; 4096], "it lands on the newer one");
+    }
+}

@@ -6,7 +6,7 @@
 //!
 //! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
 //! `carriage` and the clients' `pace`, and `relapses` when it tries again. `standstill` is the view of the
-//! node that it leaves.
+//! node that it leaves, and `roll_call` covers the pauses that are too short for a guest to notice.
 
 mod carriage;
 mod impatience;
@@ -17,6 +17,7 @@ mod patience;
 mod periods;
 mod relapses;
 mod reprieve;
+mod roll_call;
 mod standstill;
 mod timers;
 mod way_out;
@@ -29,6 +30,7 @@ pub(crate) use self::lease::{Grant, Lease};
 pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
 pub(crate) use self::reprieve::Reprieve;
+pub(crate) use self::roll_call::RollCall;
 pub(crate) use self::standstill::Standstill;
 pub(crate) use self::timers::Timers;
 pub(crate) use self::way_out::Word;

@@ -36,12 +36,15 @@ impl Standstill {
         periods: Periods,
         lease: &Lease,
         peer_is_impatient: bool,
+        is_hosted: bool,
     ) -> Duration {
         let own = Some(periods.for_link()).filter(|it| !it.is_zero());
         let patience = match lease.until() {
             // Short ones lapse all the time.
             Some(_) if lease.is_short(periods.lease()) => Some(self.last_lease),
             Some(until) => Some(until.saturating_sub(from)),
+            // A guest gets no leases, and its last may be from before its host was impatient.
+            None if is_hosted && peer_is_impatient => self.usual_lease.into_iter().chain(own).min(),
             None => self.usual_lease.or(own).filter(|_| peer_is_impatient),
         };
         patience.map_or(periods.late(), |it| periods.late_beside(it))

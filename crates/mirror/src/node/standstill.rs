@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::state::{DiskHealth, Node};
-use crate::api::LinkLoss;
+use super::state::{DiskHealth, Node, Phase};
+use crate::api::{Lane, LinkLoss};
 use crate::session::Session;
+use crate::wire::Ping;
 
 impl Node {
     /// A node that has just started, or has not run for so long that its peer has given up on it,
@@ -49,9 +50,11 @@ impl Node {
         }
     }
 
-    fn standstill_limit(&self) -> Duration {
+    pub(super) fn standstill_limit(&self) -> Duration {
         let from = self.timers.last_run.unwrap_or_default();
-        self.standstill.limit(from, self.periods(), &self.lease, self.memory.peer_is_impatient)
+        let is_hosted = self.phase.session().is_some_and(Session::is_hosted);
+        let peer_is_impatient = self.memory.peer_is_impatient;
+        self.standstill.limit(from, self.periods(), &self.lease, peer_is_impatient, is_hosted)
     }
 
     /// A sleep beyond this could hide a pause. So the driver polls by then, or calls [`Self::glance`].
@@ -62,6 +65,18 @@ impl Node {
     /// The process was running at [`Self::next_glance`].
     pub fn glance(&mut self) {
         self.timers.last_run = self.timers.last_run.and(Some(self.next_glance()));
+    }
+
+    /// For the writes that follow the first so many. On an exclusive volume, the guest can have none waiting.
+    pub(super) fn call_guest(&mut self, applied: u64) {
+        if let Phase::Session(session) = &mut self.phase
+            && session.hosts_clients()
+            && !self.parts.hold.is_exclusive()
+            && self.parts.writes.has_applied_own_since(applied)
+            && self.parts.out.offer(Lane::Control, Ping)
+        {
+            session.roll_call.pinged(self.parts.out.now, Some(applied));
+        }
     }
 
     /// No lease has shown that the peer waited for it.

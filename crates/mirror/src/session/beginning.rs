@@ -117,6 +117,7 @@ impl Session {
             recording: Recording::default(),
             doubts_distance: false,
             echo: Default::default(),
+            roll_call: Default::default(),
             disk_proof: Default::default(),
             is_impatient: false,
             is_resting: false,

@@ -41,6 +41,7 @@ impl Session {
             has_committed_for,
             echo_micros: self.echo.answer(parts.out.now),
             wants_echo: self.echo.is_wanted(parts.out.now, self.doubts_distance).then_some(true),
+            pause_limit_micros: self.roll_call.own_limit.map(micros),
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {

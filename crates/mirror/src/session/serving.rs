@@ -23,6 +23,16 @@ impl Session {
         self.follows() && !self.inbound.as_ref().is_some_and(Inbound::is_open)
     }
 
+    /// The same, and no feed is on its way.
+    pub(crate) fn is_hosted(&self) -> bool {
+        self.follows() && !self.is_fed()
+    }
+
+    /// The peer's clients write through this node, and no write of this one's needs the peer's disk.
+    pub(crate) fn hosts_clients(&self) -> bool {
+        self.leads() && self.outbound.is_none() && !self.peers_clients().is_empty()
+    }
+
     /// A follower waits for the feed to open, so that its own volume takes its clients' writes too. One
     /// that serves nothing alone anyway has no reason to.
     pub(crate) fn holds_clients(&self, versions: &Versions) -> bool {

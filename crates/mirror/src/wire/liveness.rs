@@ -59,6 +59,9 @@ pub(crate) struct Pulse {
     pub(crate) echo_micros: Option<u64>,
     #[n(16)]
     pub(crate) wants_echo: Option<bool>,
+    /// The sender is a guest, and notices any longer pause of its own. See `liveness::roll_call`.
+    #[n(17)]
+    pub(crate) pause_limit_micros: Option<u64>,
 }
 
 /// It is answered at once, with a heartbeat.

@@ -15,6 +15,7 @@ use crate::wire::ClientMessage;
 impl Writes {
     /// Acknowledges what has become durable.
     /// `tells_peer`: it may lack some of them, and so must hear of the watermark.
+    /// [`Self::completed`] does not pass `answerable`.
     /// `took` is told the latency of each mirrored write.
     pub(crate) fn complete(
         &mut self,
@@ -22,6 +23,7 @@ impl Writes {
         out: &mut Out,
         on_peer: OnPeer,
         tells_peer: bool,
+        answerable: u64,
         mut took: impl FnMut(Duration),
     ) {
         self.complete_guests(versions, out);
@@ -57,7 +59,9 @@ impl Writes {
         self.applied.range_mut(first..end).all(|it| it.wait.confirm(on_peer));
         let may_answer = |it: &mut Applied| versions.durability().may_answer(&it.wait);
         let was_held = self.has_most_in_flight() && !self.queue.is_empty();
-        while let Some(done) = self.applied.pop_front_if(may_answer) {
+        while self.completed < answerable
+            && let Some(done) = self.applied.pop_front_if(may_answer)
+        {
             out.goes_on |= was_held;
             self.applied_blocks.pop_front();
             self.completed += 1;

@@ -135,6 +135,12 @@ impl Writes {
         self.applied.iter().flat_map(|it| &it.write).any(|write| write.origin.client().is_some())
     }
 
+    /// Some write of this node's clients has been applied since [`Self::applied`] was `count`.
+    pub(crate) fn has_applied_own_since(&self, count: u64) -> bool {
+        let new = self.applied.iter().rev().zip(count..self.applied());
+        new.flat_map(|(it, _)| &it.write).any(|write| write.origin.client().is_some())
+    }
+
     pub(crate) fn waits_for_peer(&self) -> bool {
         self.applied.iter().any(|applied| applied.wait.is_in_feed())
     }

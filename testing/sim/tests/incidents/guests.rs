@@ -332,7 +332,6 @@ fn assert_overtaken_in_a_pause(pair: &mut Pair, block: u32, then: impl FnOnce(&m
 
 /// T189.
 #[test]
-#[should_panic = "it lands on the newer one"]
 fn a_guests_write_that_sat_through_a_short_pause_lands_on_no_newer_one() {
     let (mut pair, _) = guest_that_wrote(15);
     pair.write(B, 3);
@@ -342,6 +341,37 @@ fn a_guests_write_that_sat_through_a_short_pause_lands_on_no_newer_one() {
     pair.run_for(millis(5));
     pair.pause(B, false);
     assert!(pair.wait_for(write).is_err(), "it lands on the newer one");
+}
+
+/// T189. The pause ends whether or not the host has answered.
+#[test]
+fn no_length_of_a_guests_pause_lets_its_write_land_on_an_acknowledged_one() {
+    let pauses = [2, 7, 15, 25, 100, 340, 360, 600].into_iter();
+    for (patience, pause) in pauses.flat_map(|pause| [(30, pause), (700, pause)]) {
+        for (idle, hosts_writes) in [(0, 0), (3000, 0), (3000, 5), (40_000, 5)] {
+            let mut setup = Setup::new(15, Layout::dense(32));
+            setup.config.patience = millis(patience);
+            let mut pair = Pair::level_with(setup);
+            pair.break_disk(B);
+            pair.write(B, 1);
+            pair.run_for(millis(idle));
+            (0..hosts_writes).for_each(|_| _ = pair.write(A, 5));
+            pair.pause(B, true);
+            let older = pair.begin_write(B, 3);
+            let newer = pair.begin_write(A, 3);
+            pair.run_for(millis(pause));
+            let is_acknowledged = pair.node(A).unwrap().writes_in_flight() == 0;
+            let limit = if hosts_writes > 0 { patience.min(360) } else { 360 };
+            assert!(is_acknowledged || pause < limit, "the host waits for too long");
+            pair.pause(B, false);
+            let [older, newer] = [older, newer].map(|write| pair.wait_for(write));
+            if is_acknowledged {
+                assert_eq!(Ok(vec![pair.read(A, 3)]), newer, "{pause} ms, after {idle}");
+            } else if pause < 8 {
+                assert!(older.is_ok() && newer.is_ok());
+            }
+        }
+    }
 }
 
 /// As in any append, the second write has one old block and one new.
@@ -399,4 +429,23 @@ fn writes_that_a_guests_switch_brings_back_overtake_none_of_its_later_ones() {
     pair.hang_disk(B, false);
     pair.pause(B, false);
     assert_eq!(pair.wait_for(trim).err(), None);
+}
+
+/// K26. None of them is answered, so the host must count none as written.
+#[test]
+fn one_writer_does_not_diverge_however_many_first_writes_of_a_guest_a_cut_catches() {
+    let mut pair = Pair::level_with(Setup::new(16, Layout::dense(2100)));
+    pair.write(B, 0);
+    pair.run_for(millis(3000));
+    pair.hang_disk(B, true);
+    assert!(pair.try_read(B, Export::Volume, 0).is_ok());
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    pair.run_for(millis(1500));
+    pair.block_towards(B, true);
+    let writes = Vec::from_iter((0..2100).map(|block| pair.begin_write(B, block)));
+    pair.run_for(millis(600));
+    pair.cut_link();
+    pair.hang_disk(B, false);
+    writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
+    assert!(!heals_into_divergence(&mut pair));
 }
