@@ -7,7 +7,7 @@ Found by: 7 of 22,000 fresh schedules with [the short patience](../impatience.md
 
 A request fails with EIO or ENOSPC, although the peer was in reach. Nothing is lost.
 
-Seed 17000778000242 `--holds` once showed the same.
+Seeds 17000778000242 `--holds` and 17000410000155 once showed the same.
 
 ## Cause
 
