@@ -401,6 +401,24 @@ def failing_unit(depot, seller, standby):
 
 
 @scenario
+def failing_in_a_cut(depot, seller, standby):
+    """The standby lacks the cut's sales, so it waits for them."""
+    program, starts = "/usr/lib/postgresql/15/bin/postgres", depot.audited(standby, "start")
+    failures = len(depot.audited(seller, "fail"))
+    seller.run("twinvol service start depot")
+    cut("fibre")
+    depot.await_sales()
+    seller.run(f"chmod -x {program}; systemctl kill -s KILL {DATABASE}")
+    until("it has failed three times", lambda: depot.audited(seller, "fail")[failures + 2 :])
+    until("the standby hears it", lambda: "trying to start again" in depot.status(standby)["service"]["reason"])
+    time.sleep(45)
+    assert depot.audited(standby, "start") == starts and "NOT_SERVING" in depot.alarms(standby)
+    cut("fibre", False)
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    seller.run(f"chmod +x {program}; sync; twinvol service move depot {seller.name}")
+
+
+@scenario
 def cut_fibre(depot, seller, standby):
     """The standby even reboots meanwhile."""
     connections, starts = depot.till.connections, depot.audited(standby, "start")

@@ -4,7 +4,7 @@
 //! for that, which a move cannot spare.
 //!
 //! A seller's question has its seniority where the frame's padding would be. Without their link, two
-//! sellers have no other way to learn which is the later.
+//! sellers have no other way to learn which is the later. Between two runs, it reserves the address there.
 
 use std::fmt;
 use std::io::Read;
@@ -38,6 +38,7 @@ const REQUEST: [u8; 2] = [0, 1];
 const FRAME_BYTES: usize = 42;
 /// It is followed by the milliseconds, as a big-endian `u64`, and by 1 if that seller is still starting.
 const SENIORITY: [u8; 8] = *b"twinvol1";
+const RESERVED: [u8; 8] = *b"twinvolR";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -60,12 +61,17 @@ pub(crate) struct Rival {
     socket: Socket,
     ip: Ipv4Addr,
     heard: Option<(Standing, Instant)>,
+    reserved_at: Option<Instant>,
 }
 
 impl Rival {
     pub(crate) fn standing(&self) -> Option<Standing> {
         let (standing, at) = self.heard?;
         (at.elapsed() < SELLERS_PROBE_INTERVAL).then_some(standing)
+    }
+
+    pub(crate) fn reserves(&self) -> bool {
+        self.reserved_at.is_some_and(|at| at.elapsed() < SELLERS_PROBE_INTERVAL)
     }
 
     /// Does not wait.
@@ -76,6 +82,9 @@ impl Rival {
         {
             let told = standing_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
             self.heard = told.map(|it| (it, began)).or(self.heard);
+            if marked(&frame[..bytes], self.ip, RESERVED).is_some() && is_foreign(&frame) {
+                self.reserved_at = Some(began);
+            }
         }
     }
 }
@@ -85,13 +94,16 @@ fn padding(standing: Standing) -> Vec<u8> {
     [&SENIORITY[..], &millis.to_be_bytes(), &[standing.is_starting.into()]].concat()
 }
 
-fn standing_in(frame: &[u8], ip: Ipv4Addr) -> Option<Standing> {
+/// What follows `mark` in a question for `ip`.
+fn marked(frame: &[u8], ip: Ipv4Addr, mark: [u8; 8]) -> Option<&[u8]> {
     let (question, padding) = frame.split_at_checked(FRAME_BYTES)?;
-    let (millis, rest) = padding.strip_prefix(&SENIORITY)?.split_first_chunk()?;
+    padding.strip_prefix(&mark).filter(|_| question.ends_with(&ip.octets()))
+}
+
+fn standing_in(frame: &[u8], ip: Ipv4Addr) -> Option<Standing> {
+    let (millis, rest) = marked(frame, ip, SENIORITY)?.split_first_chunk()?;
     let seniority = Duration::from_millis(u64::from_be_bytes(*millis));
-    question
-        .ends_with(&ip.octets())
-        .then(|| Standing { seniority, is_starting: rest.starts_with(&[1]) })
+    Some(Standing { seniority, is_starting: rest.starts_with(&[1]) })
 }
 
 /// Another card of this machine's may be on the same network, and answer for it.
@@ -165,7 +177,13 @@ impl Address {
     pub(crate) fn rival(self) -> Result<Rival> {
         let (socket, _) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
         socket.set_nonblocking(true)?;
-        Ok(Rival { socket, ip: self.ip, heard: None })
+        Ok(Rival { socket, ip: self.ip, heard: None, reserved_at: None })
+    }
+
+    pub(crate) fn reserve(self) {
+        if let Ok((socket, question)) = self.request_from(Ipv4Addr::UNSPECIFIED) {
+            let _the_cable_may_be_out = socket.send(&[&question[..], &RESERVED].concat());
+        }
     }
 
     pub(crate) fn probe_telling(self, standing: Option<Standing>) -> Probe {

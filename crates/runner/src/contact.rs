@@ -30,8 +30,9 @@ struct Contact {
     taken: u64,
     hazard: Option<String>,
     probed: Option<(Probe, Instant)>,
-    /// While another machine answers at the address.
+    /// While another machine answers at the address, or this node watches that.
     rival: Option<Rival>,
+    reserved_at: Option<Instant>,
     heard_at: Instant,
     /// The [`hardware_time`] of the report that was heard then.
     reported_at: Option<Duration>,
@@ -103,6 +104,7 @@ impl Contact {
             hazard,
             probed: None,
             rival: None,
+            reserved_at: None,
             heard_at: Instant::now(),
             reported_at: None,
             size_bytes: 0,
@@ -114,7 +116,9 @@ impl Contact {
             made_at.zip(self.reported_at).map(|(now, then)| now.saturating_sub(then + TICK));
         let board = self.worker.board();
         let running = board.running.as_deref().filter(|_| board.kept.is_none());
-        let rival = self.rival.as_ref().and_then(Rival::standing);
+        let probe = self.probe();
+        let rival =
+            self.rival.as_ref().and_then(Rival::standing).filter(|_| probe == Probe::Answers);
         Report {
             plan: board.settings.plan.clone(),
             stage: board.stage,
@@ -124,9 +128,10 @@ impl Contact {
             is_leaving: board.is_leaving,
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
             unheard: self.heard_at.elapsed().max(passed.unwrap_or_default()),
-            probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
+            probe,
             rivals_seniority: rival.map(|it| it.seniority),
             is_rival_starting: rival.is_some_and(|it| it.is_starting),
+            is_reserved: self.rival.as_ref().is_some_and(Rival::reserves),
             tells_seniority: true,
             taken: self.taken,
             trouble: board.trouble.clone(),
@@ -135,6 +140,10 @@ impl Contact {
             kept: board.kept.clone(),
             hazard: self.hazard.clone(),
         }
+    }
+
+    fn probe(&self) -> Probe {
+        self.probed.map_or(Probe::Unasked, |(probe, _)| probe)
     }
 
     fn follow(&mut self, brief: Brief) {
@@ -162,7 +171,13 @@ impl Contact {
             Some(_) if self.probed.is_some_and(|(_, at)| at.elapsed() < interval) => {}
             Some(address) => self.probed = Some((address.probe_telling(standing), Instant::now())),
         }
-        let shared = address.filter(|_| matches!(self.probed, Some((Probe::Answers, _))));
+        if brief.reserves && self.reserved_at.is_none_or(|at| at.elapsed() >= PROBE_INTERVAL) {
+            address.inspect(|it| it.reserve());
+            self.reserved_at = Some(Instant::now());
+        }
+        let probe = self.probe();
+        let shared = address
+            .filter(|_| probe == Probe::Answers || (brief.watches && probe == Probe::Silent));
         self.rival = shared.and_then(|it| self.rival.take().or_else(|| it.rival().ok()));
         self.rival.iter_mut().for_each(Rival::listen);
     }

@@ -62,6 +62,8 @@ pub struct Report {
     pub rivals_seniority: Option<Duration>,
     /// Only some of its units run.
     pub is_rival_starting: bool,
+    /// Another node has just been heard to say that it [reserves](Brief::reserves) the address.
+    pub is_reserved: bool,
     /// The number of the last order that it took.
     pub taken: u64,
     /// Why that order failed, or why the service has ended by itself since.
@@ -82,6 +84,8 @@ pub struct Brief {
     pub order: Option<Order>,
     /// Keep asking whether the address answers.
     pub watches: bool,
+    /// Tell the standby that this node may have sales that it lacks, and will start again.
+    pub reserves: bool,
     /// How long this node has sold without an outage. Its probes tell that to another seller.
     pub seniority: Option<Duration>,
     /// Some of its units may sell, but it does not count as serving.

@@ -80,16 +80,22 @@ impl Service {
             // An order alone says nothing of what the peer has done meanwhile.
             if self.runner.as_ref().is_some_and(|it| !it.never_mounted && !it.served.is_zero()) {
                 let peer_heard_at = self.absence.peer_heard_at;
-                self.absence =
-                    Absence { since: now, is_witnessed: true, peer_heard_at, ..Absence::default() };
+                self.absence = Absence {
+                    since: now,
+                    is_witnessed: true,
+                    has_mounted: true,
+                    peer_heard_at,
+                    ..Absence::default()
+                };
             }
             return;
         }
         if probe == Probe::Answers {
             self.record.note_peers_tenure();
         }
+        let is_taken = probe == Probe::Answers || self.is_held_back();
         let absence = &mut self.absence;
-        if matches!(probe, Probe::Answers | Probe::NoNetwork) {
+        if is_taken || probe == Probe::NoNetwork {
             absence.address_heard_at = now;
         }
         if self
@@ -104,9 +110,23 @@ impl Service {
                 || self.runner.as_ref().is_some_and(|it| it.rivals_seniority.is_some()));
         absence.has_address_answered |= probe == Probe::Answers;
         // A fence that was followed by a sign of life has not held.
-        absence.is_peer_fenced &=
-            probe != Probe::Answers && self.outlook.heard_at <= absence.peer_heard_at;
+        absence.is_peer_fenced &= !is_taken && self.outlook.heard_at <= absence.peer_heard_at;
         absence.peer_heard_at = absence.peer_heard_at.max(self.outlook.heard_at);
+    }
+
+    /// Between two runs a seller has no address, and would pass for dead. One that cannot start again does.
+    pub(super) fn reserves(&self) -> bool {
+        self.theirs.is_none()
+            && self.stage() != Stage::Running
+            && self.record.served_last()
+            && (self.absence.has_mounted || !self.record.served_apart.is_zero())
+            && self.is_wanted()
+            && self.starts_at().is_some()
+    }
+
+    /// No node both reserves and is held back, so the two never wait for each other.
+    pub(super) fn is_held_back(&self) -> bool {
+        !self.record.served_last() && self.runner.as_ref().is_some_and(|it| it.is_reserved)
     }
 
     fn plan(&self) -> Option<&Plan> {

@@ -206,6 +206,11 @@ impl Service {
             (_, Probe::Answers, _) => {
                 format!("{peer} is out of reach, but the address answers, so this node waits")
             }
+            _ if self.is_held_back() => format!(
+                "{peer} is out of reach, but is heard trying to start again, and may have sales that this \
+                 node lacks; mend it, restore the link, or sell without those by \
+                 `twinvol service start --force`"
+            ),
             (_, Probe::NoNetwork, _) => format!(
                 "{peer} is out of reach, and so is the address's network; check this machine's cables"
             ),

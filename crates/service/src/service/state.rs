@@ -78,6 +78,8 @@ pub(super) struct Absence {
     pub(super) since: Duration,
     /// One of the first two, so it has missed nothing before then.
     pub(super) is_witnessed: bool,
+    /// The second, so it may have sold alone.
+    pub(super) has_mounted: bool,
     pub(super) peer_heard_at: Duration,
     /// Or when this node last could not have heard it.
     pub(super) address_heard_at: Duration,

@@ -183,6 +183,7 @@ impl Service {
             order: self.order,
             size_bytes,
             watches: self.theirs.is_none() && !self.stage().may_have_mount(),
+            reserves: self.reserves(),
             seniority: (has_lapse || matches!(self.state(), State::Starting | State::Serving))
                 .then(|| self.seniority()),
             has_lapse,

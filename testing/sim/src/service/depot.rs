@@ -254,7 +254,13 @@ impl Depot {
             rival.brief.seniority.filter(|_| tells && self.scene().hears_peers_address(side));
         let is_starting =
             self.runners[side.peer()].report.stage != Stage::Running || rival.brief.has_lapse;
+        let is_reserved = rival.brief.reserves
+            && rival.has_runner
+            && tells
+            && !self.tills_are_cut
+            && !self.ailments[side.peer()].has_no_network;
         let runner = &mut self.runners[side];
+        runner.report.is_reserved = is_reserved && runner.report.probe == Probe::Silent;
         if runner.report.probe != Probe::Answers {
             (runner.report.rivals_seniority, runner.listened_at) = (None, now);
         } else if now >= runner.listened_at + SELLERS_PROBE_INTERVAL {

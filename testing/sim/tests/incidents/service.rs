@@ -953,16 +953,44 @@ fn a_woken_seller_makes_way_although_its_service_has_restarted() {
     assert_ne!(depot.sellers(), [A, B], "both sell on");
 }
 
-/// Open: T179.
-#[test]
-#[should_panic = "the standby sells without"]
-fn a_seller_that_keeps_failing_in_a_cut_is_not_taken_for_dead() {
+fn failing_in_a_cut() -> Depot {
     let mut depot = depot();
     depot.pair.cut_link();
     depot.run_for(20);
     depot.ailments[A].unit_fails = true;
     depot.run_for(60);
     assert_ne!(depot.sellers(), [B], "the standby sells without the cut's sales");
+    depot
+}
+
+#[test]
+fn a_seller_that_keeps_failing_in_a_cut_is_not_taken_for_dead() {
+    let mut depot = failing_in_a_cut();
+    depot.run_for(700);
+    depot.kill_daemon(A);
+    depot.start(A);
+    depot.run_for(100);
+    assert!(depot.starts.iter().all(|it| it.0 == A));
+    assert!(Side::BOTH.iter().all(|&it| depot.problems(it).contains(&Problem::NotServing)));
+    depot.ailments[A].unit_fails = false;
+    depot.until(|it| it.sellers() == [A]);
+}
+
+#[test]
+fn a_failing_seller_holds_the_standby_back_no_longer_than_it_must() {
+    let ends: [fn(&mut Depot); 6] = [
+        |it| it.pair.heal_link(),
+        |it| it.lose_power(A),
+        |it| it.kill_daemon(A),
+        |it| it.pair.break_disk(A),
+        |it| it.ask(A, Ask::Stop).unwrap(),
+        |it| it.ask(B, Ask::Start { force: true }).unwrap(),
+    ];
+    for end in ends {
+        let mut depot = failing_in_a_cut();
+        end(&mut depot);
+        depot.until(|it| it.sellers() == [B]);
+    }
 }
 
 /// Open: T131a.
