@@ -77,6 +77,8 @@ struct Knowledge {
     resumed_at: Duration,
     /// From an outage as long as the takeover.
     woke_at: Duration,
+    /// When it had last been linked for a while, with at most one seller.
+    settled_at: Duration,
     /// The earliest and the latest start from which its runs may count as one.
     serves_since: [Duration; 2],
     /// When this daemon last saw all of the service run here.
@@ -216,6 +218,14 @@ impl Judge {
                 || now < told_by.max(known.linked_at.unwrap_or_default()).max(ours) + NEWS,
             "{side} has woken after a takeover, hears that, and sells on"
         );
+        let earliest = known.serves_since[0].max(known.woke_at);
+        assert!(
+            known.woke_at <= known.linked_at.max(known.started_at).unwrap_or_default()
+                || !scene.runners[side.peer()].has_mount()
+                || earliest < theirs + NEWS
+                || now < told_by.max(ours) + NEWS,
+            "{side} has woken after a takeover and restarted, hears that, and sells on"
+        );
         match task {
             Some(Task::Start) => {
                 self.check_start(scene, side, shown);
@@ -324,6 +334,9 @@ impl Judge {
             }
         } else {
             known.linked_at = Some(now);
+            if now > known.unlinked_at.max(known.resumed_at) + SETTLING {
+                known.settled_at = now;
+            }
             if now < self.served_at + NEWS || !scene.is_diverged(side) {
                 known.sold_apart[0] = Duration::ZERO;
             }
@@ -382,7 +395,12 @@ impl Judge {
             }
             _ => assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves"),
         }
-        assert!(has_woken || scene.is_linked(side), "{side} stops for an answer at its address");
+        let hears_successor =
+            known.woke_at > known.settled_at && runner.report.rivals_seniority.is_some();
+        assert!(
+            has_woken || hears_successor || scene.is_linked(side),
+            "{side} stops for an answer at its address"
+        );
         let has_lost_device = match runner.report.is_detached {
             true => now > known.unlinked_at + REATTACHING,
             false => scene.world.connection(side).is_none() || now < known.detached_at + TURN,
