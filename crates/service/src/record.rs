@@ -30,6 +30,9 @@ pub struct Record {
     /// may have taken over.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_before_outage: Duration,
+    /// It has been back from such an outage, in whichever run, since the two last agreed on who sells.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_woken: bool,
     /// The seniority that its present run has taken over from the last.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub(crate) served_earlier: Duration,

@@ -63,8 +63,11 @@ impl Service {
         let Some(report) = &self.runner else { return };
         let seniority = self.seniority();
         let has_woken = seniority < report.served;
-        let is_later = seniority < report.rivals_seniority.unwrap_or(FIRST_PROBE);
-        if has_woken && is_later && self.stage().is_up() && report.probe == Probe::Answers {
+        let is_later = match report.rivals_seniority {
+            Some(rivals) => (has_woken || self.record.has_woken) && seniority < rivals,
+            None => has_woken && seniority < FIRST_PROBE,
+        };
+        if is_later && self.stage().is_up() && report.probe == Probe::Answers {
             self.record.note_peers_tenure();
             let reason = "this node has stood still, and another has taken the address";
             self.halt(ServiceStep::Stop, reason.into());

@@ -17,6 +17,8 @@ use crate::runner::{LAST_USER_LIMIT, Stage, Task};
 const HEAD_START: Duration = Duration::from_secs(3);
 /// One of two sellers has this long to get its device back, as after a restart of its daemon.
 const REATTACHING: Duration = Duration::from_secs(4);
+/// What arrives this long after an outage was not sent before it.
+const BACKLOG: Duration = Duration::from_secs(2);
 
 impl Service {
     pub(super) fn learn_from_peer(&mut self) {
@@ -57,6 +59,9 @@ impl Service {
         if is_agreed || self.outlook.is_level {
             record.served_apart = Duration::ZERO;
         }
+        // A suspended machine wakes with its old link, and the old note.
+        let is_news = self.woke_at.is_none_or(|at| self.outlook.heard_at > at + BACKLOG);
+        record.has_woken &= !is_news || (stage.is_up() && theirs.stage.is_up());
         // The mirror now says what is missing, if anything is.
         record.has_taken_over &= matches!(self.outlook.data, Data::Unknown | Data::Unusable);
     }

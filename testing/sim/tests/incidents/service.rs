@@ -933,24 +933,29 @@ fn a_stop_waits_for_the_units_of_a_dead_runner() {
     assert!(depot.ask(A, Ask::Stop).is_err());
 }
 
-/// Open: T178.
 #[test]
-#[should_panic = "both sell on"]
 fn a_woken_seller_makes_way_although_its_service_has_restarted() {
-    let mut depot = depot();
-    depot.pair.cut_link();
-    depot.tills_are_cut = true;
-    depot.pause_daemon(A, true);
-    depot.until(|it| it.sellers().contains(&B));
-    depot.run_for(5);
-    depot.pause_daemon(A, false);
-    depot.ailments[A].unit_fails = true;
-    depot.run_for(1);
-    depot.ailments[A].unit_fails = false;
-    depot.until(|it| it.sellers() == [A, B]);
-    depot.tills_are_cut = false;
-    depot.run_for(10);
-    assert_ne!(depot.sellers(), [A, B], "both sell on");
+    for daemon_restarts in [false, true] {
+        let mut depot = depot();
+        depot.pair.cut_link();
+        depot.tills_are_cut = true;
+        depot.pause_daemon(A, true);
+        depot.until(|it| it.sellers().contains(&B));
+        depot.run_for(5);
+        depot.pause_daemon(A, false);
+        depot.ailments[A].unit_fails = true;
+        depot.run_for(1);
+        depot.ailments[A].unit_fails = false;
+        depot.until(|it| it.sellers() == [A, B]);
+        if daemon_restarts {
+            depot.kill_daemon(A);
+            depot.start(A);
+            depot.run_for(5);
+        }
+        depot.tills_are_cut = false;
+        depot.run_for(10);
+        assert_eq!(depot.sellers(), [B], "both sell on");
+    }
 }
 
 fn failing_in_a_cut() -> Depot {
