@@ -394,6 +394,18 @@ def killed_runner(depot, seller, standby):
 
 
 @scenario
+def stop_after_killed_runner(depot, seller, standby):
+    """It is confirmed only once the next runner has stopped a slow unit."""
+    seller.run(rf"""printf '[Service]\nExecStart=sleep 999\nExecStop=sleep 20\n' >/run/systemd/system/tardy.service
+        systemctl daemon-reload; {SET} --start tardy""")
+    until("it runs", lambda: seller.attempt("systemctl is-active tardy").returncode == 0)
+    assert depot.settle()[0] is seller
+    seller.run(f"systemctl kill -s KILL {RUNNER}; twinvol service stop depot")
+    assert seller.run("systemctl show -P ActiveState tardy") == "inactive"
+    seller.run(f"{SET}; sync; twinvol service start depot")
+
+
+@scenario
 def failing_unit(depot, seller, standby):
     seller.run(f"chmod -x /usr/lib/postgresql/15/bin/postgres; systemctl kill -s KILL {DATABASE}")
     until("it has moved", lambda: depot.service(standby) == "serving")

@@ -46,8 +46,11 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
     for (signal, flag) in [(SIGTERM, &must_end), (SIGINT, &must_end), (SIGHUP, &must_reload)] {
         signal_hook::flag::register(signal, flag.clone())?;
     }
-    let has_died = worker::clear_leftovers(&settings.name)?;
-    let mut contact = Contact::start(settings, has_died.then(|| "its runner had died".into()));
+    // Nothing would reconnect the device of a runner that has died.
+    worker::detach_orphans(&settings.name)?;
+    let leftovers = Settings::read(&Settings::path_in_use(&settings.name))?;
+    let mut contact = Contact::start(settings);
+    leftovers.into_iter().for_each(|it| contact.give(Job::ClearUp(it.into())));
     let (mut was_heard, mut departure) = (true, None);
     loop {
         if must_end.swap(false, Ordering::Relaxed) {
@@ -80,13 +83,13 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
 }
 
 impl Contact {
-    fn start(settings: Settings, trouble: Option<String>) -> Contact {
+    fn start(settings: Settings) -> Contact {
         let hazard = find_hazard(&settings);
         let board = Board {
             settings,
             stage: Stage::Idle,
             jobs: 0,
-            trouble,
+            trouble: None,
             lapse: None,
             is_leaving: false,
             is_halting: false,
@@ -191,7 +194,9 @@ impl Contact {
             }
             Job::Do(Task::Fence) => Stage::Fencing,
             Job::Do(Task::Start) => Stage::Starting,
-            Job::Do(Task::Yield | Task::Halt | Task::Detach) | Job::Retire => Stage::Stopping,
+            Job::Do(Task::Yield | Task::Halt | Task::Detach) | Job::Retire | Job::ClearUp(_) => {
+                Stage::Stopping
+            }
         };
         (board.jobs, board.trouble) = (board.jobs + 1, None);
         board.is_halting = matches!(job, Job::Do(Task::Halt | Task::Detach) | Job::Retire);

@@ -26,6 +26,8 @@ pub(crate) enum Job {
     Do(Task),
     /// Stop, since the runner is ending or its settings have changed.
     Retire,
+    /// Stop what a runner that died has left.
+    ClearUp(Box<Settings>),
 }
 
 /// What the two threads share.
@@ -84,6 +86,7 @@ impl Worker {
                     self.end_kept(Duration::ZERO);
                     (Ok(()), 1)
                 }
+                Ok(Job::ClearUp(settings)) => (clear_up(&settings), 1),
                 Err(RecvTimeoutError::Timeout) => match self.look(&mut restarts) {
                     Ok(()) => continue,
                     Err(fault) => (self.give_up(fault), 0),
@@ -267,16 +270,13 @@ pub(crate) fn label(name: &str) -> String {
     format!("twinvol-service@{name}")
 }
 
-/// Ends what a runner that died has left. Nothing would reconnect its device, so that goes first.
-/// Returns whether there was anything.
-pub(crate) fn clear_leftovers(name: &str) -> Result<bool> {
-    detach_orphans(name)?;
-    let path = Settings::path_in_use(name);
-    let Some(settings) = Settings::read(&path)? else { return Ok(false) };
+/// Returns why that run has ended.
+fn clear_up(settings: &Settings) -> Result<()> {
     eprintln!("stopping what the last runner has left");
-    close_to_clients(&settings);
+    close_to_clients(settings);
     go_on(mount::unmount(&settings.plan.mount).or_else(|_| mount::abandon(&settings.plan.mount)));
-    remove_file(&path).map(|()| true)
+    go_on(remove_file(&Settings::path_in_use(&settings.name)));
+    bail!("its runner had died")
 }
 
 pub(crate) fn detach_orphans(name: &str) -> Result<()> {

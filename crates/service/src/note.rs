@@ -28,6 +28,8 @@ pub(crate) struct Note {
     pub(crate) other_holder: Option<String>,
     /// That is the device of its last run, so only it can start.
     pub(crate) is_kept: bool,
+    /// Its runner went without stopping the service, and no other has run that since.
+    pub(crate) has_leftovers: bool,
     pub(crate) tenure: u64,
     pub(crate) peers_tenure: u64,
     /// 0.2.0 does not count it.
@@ -98,9 +100,11 @@ pub(crate) enum Goal {
 }
 
 impl Note {
-    /// Although it counts as idle. A runner that has fallen silent may be the volume's holder.
+    /// Although it counts as idle. A runner that has fallen silent may be the volume's holder, or
+    /// have left its units running.
     pub(crate) fn may_have_device(&self) -> bool {
-        self.is_kept || (self.unfit == Some(Unfit::NoRunner) && self.other_holder.is_some())
+        let may_run = self.other_holder.is_some() || self.has_leftovers;
+        self.is_kept || (self.unfit == Some(Unfit::NoRunner) && may_run)
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

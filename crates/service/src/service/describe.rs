@@ -183,6 +183,13 @@ impl Service {
                 "{holder} holds the volume on {node}; end it, or run `twinvol hold --release` there"
             ));
         }
+        if let Some((node, _)) =
+            self.notes().find(|(_, it)| it.has_leftovers && it.may_have_device())
+        {
+            return Some(format!(
+                "the runner on {node} has gone, and its units may still run; start twinvol-service@ there"
+            ));
+        }
         let unfit = self.notes().map(|(node, note)| Some(format!("{node} {}", note.unfit?)));
         if let Some(sentences) = unfit.collect::<Option<Vec<_>>>() {
             return Some(sentences.join("; and "));

@@ -69,7 +69,7 @@ impl Service {
     pub fn hear_runner(&mut self, now: Duration, report: Option<Report>) {
         let before = if self.runner.is_some() { self.stage() } else { self.last_stage };
         let Some(mut report) = report else {
-            self.last_stage = before;
+            (self.last_stage, self.ours.has_leftovers) = (before, before.may_have_mount());
             (self.runner, self.order, self.runner_is_due) = (None, None, now + RUNNER_GRACE);
             return;
         };
@@ -250,6 +250,7 @@ impl Service {
         self.ours.probe = if stage == Stage::Running { self.probe() } else { Probe::Unasked };
         self.ours.lapse = self.own_lapse().map(str::to_owned);
         self.ours.tells_seniority = self.runner.as_ref().is_none_or(|it| it.tells_seniority);
+        self.ours.has_leftovers &= self.runner.is_none() && !self.peers_stage().is_up();
         self.ours.is_kept = self.kept().is_some();
         let (ours, record) = (&mut self.ours, &self.record);
         (ours.stage, ours.unfit, ours.is_failing) = (stage, unfit, self.failures.are_many());

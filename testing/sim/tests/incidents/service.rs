@@ -923,14 +923,15 @@ fn a_move_is_audited_although_the_sellers_daemon_restarts_meanwhile() {
     }
 }
 
-/// Open: T170a.
 #[test]
-#[should_panic = "A confirms a stop, and serves"]
 fn a_stop_waits_for_the_units_of_a_dead_runner() {
-    let mut depot = depot();
-    (depot.ailments[A].runner_is_silent, depot.ailments[A].runner_lags) = (true, true);
-    depot.pair.leave(A);
-    assert!(depot.ask(A, Ask::Stop).is_err());
+    for asked in [A, B] {
+        let mut depot = depot();
+        (depot.ailments[A].runner_is_silent, depot.ailments[A].runner_lags) = (true, true);
+        depot.pair.leave(A);
+        let refusal = depot.ask(asked, Ask::Stop).unwrap_err().to_string();
+        assert!(refusal.contains("its units may still run"), "{refusal}");
+    }
 }
 
 #[test]
