@@ -144,9 +144,13 @@ impl Service {
         self.ours.failure.take_if(|(failed, _)| Some(*failed) != number);
         let Some(request) = self.request().filter(|_| self.ours.failure.is_none()) else { return };
         let (step, reason) = match &request.goal {
-            // The peer is about to refuse it.
+            // The peer is about to refuse it, or may once it has stopped.
             Goal::Nowhere
-                if self.stage().is_up() && self.theirs.as_ref().is_some_and(|it| it.is_kept) =>
+                if self.stage().is_up()
+                    && self
+                        .theirs
+                        .as_ref()
+                        .is_some_and(|it| it.is_kept || it.stage.may_have_mount()) =>
             {
                 return;
             }

@@ -999,9 +999,7 @@ fn a_failing_seller_holds_the_standby_back_no_longer_than_it_must() {
     }
 }
 
-/// Open: T131a.
 #[test]
-#[should_panic = "a refused stop has stopped the seller"]
 fn a_stop_that_a_stopping_peer_refuses_leaves_the_seller_alone() {
     for seed in 1..10 {
         let mut depot = Depot::serving(seed, Depot::usual_plan());
