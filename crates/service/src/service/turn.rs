@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Data, Node, ServiceStep};
+use twinvol_mirror::{Act, Data, Node, ServiceStep};
 
 use super::state::{Absence, Failures, Service};
 use crate::note::{Note, Unfit, one_line};
@@ -116,7 +116,7 @@ impl Service {
             (Some(Task::Fence), trouble) => self.fenced(now, trouble),
             (Some(Task::Yield), Some(trouble)) if !has_ended => self.fail_request(&trouble),
             _ if !has_ended => {}
-            _ if self.record.stop.is_some() => self.acts.extend(self.record.stop.take()),
+            _ if self.record.stop.is_some() => self.audit_stop(),
             (_, Some(trouble)) => self.failed(now, trouble),
             _ if is_leaving => self.audit(ServiceStep::Stop, None, "its runner was shut down"),
             _ => self.audit(ServiceStep::Stop, None, "its settings were changed"),
@@ -260,6 +260,18 @@ impl Service {
         (ours.wish, ours.served_apart) = (record.wish, Some(record.served_apart));
         ours.is_restarting = self.stops_by.is_some() && stage.is_up();
         ours.awaits_restart = self.theirs.as_ref().is_some_and(|it| it.is_restarting);
+    }
+
+    fn audit_stop(&mut self) {
+        let is_new = self.runner.as_ref().is_some_and(|it| it.taken == 0);
+        if is_new
+            && let Some(Act::Service { step: step @ ServiceStep::Move, reason, .. }) =
+                &mut self.record.stop
+        {
+            *step = ServiceStep::Stop;
+            *reason = "its runner or machine went down while a move was being tried".into();
+        }
+        self.acts.extend(self.record.stop.take());
     }
 
     fn failed(&mut self, now: Duration, trouble: String) {

@@ -1013,3 +1013,17 @@ fn a_stop_that_a_stopping_peer_refuses_leaves_the_seller_alone() {
         assert_eq!(depot.sellers(), [A], "a refused stop has stopped the seller");
     }
 }
+
+#[test]
+fn a_move_that_a_blackout_cuts_short_is_not_audited_as_a_move() {
+    let mut depot = depot();
+    depot.ailments[A].mount_is_busy = true;
+    depot.begin_asking(A, Ask::Move(B.name().into()));
+    depot.until(|it| it.sellers().is_empty());
+    black_out(&mut depot);
+    Side::BOTH.into_iter().for_each(|side| depot.start(side));
+    depot.run_for(20);
+    assert_eq!(depot.sellers(), [A]);
+    let ends = audited(&depot, A).into_iter().filter(|it| it.0 != ServiceStep::Start);
+    assert_eq!(Vec::from_iter(ends), [(ServiceStep::Stop, Some("a"))]);
+}
