@@ -35,6 +35,5 @@ From reading the core:
 - The oracle judges only the first slice of a replica that is given up.
 - A salvage around a ruined frame of a merge lacks the peer's merged blocks, and does not count them.
 - One `resolve --merge` hung for 17 s and lost the link, on a very busy machine.
-- After a blackout, the service may audit a move that never happened.
 - Beside 0.2.0, one move of the service stopped sales for 82 s, on a very busy machine.
 - At a round trip of 200 ms, `verify` took 52 s for a nearly empty GiB.

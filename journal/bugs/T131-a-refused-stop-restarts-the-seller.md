@@ -18,3 +18,7 @@ It waits for the peer's refusal.
 ## Test
 
 `a_stop_that_the_peers_kept_device_refuses`.
+
+## Cost
+
+None. That stop was refused before, too.

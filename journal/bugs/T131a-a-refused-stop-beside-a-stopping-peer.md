@@ -1,6 +1,6 @@
 # T131a: A refused stop restarts the seller if its peer is still stopping
 
-Status: open
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -13,12 +13,12 @@ The later of two sellers was stopping, with a process in its mount. `service sto
 
 ## Fix
 
-None has been tried. The seller could also wait while its peer stops.
+The seller puts a stop off for as long as its peer may have the mount.
 
 ## Test
 
-`a_stop_that_a_stopping_peer_refuses` is expected to fail.
+`a_stop_that_a_stopping_peer_refuses`. The judge allows each request one stop.
 
 ## Cost
 
-None, since nothing was changed.
+Two sellers stop one after the other. If the later hangs in its stop, the earlier sells on, and the command waits.

@@ -20,3 +20,7 @@ Beside 0.2.0 two runs look alike. The seller is cut off from both networks, paus
 ## Test
 
 `a_woken_seller_makes_way_for_one_that_is_still_starting`; installed, `frozen_in_two_cuts`. `a_woken_seller_makes_way_for_an_old_runner` is expected to fail.
+
+## Cost
+
+One more byte in the padding of a seller's ARP questions, which it now asks during its start too. The woken seller may make way for one whose start then fails.

@@ -1,6 +1,6 @@
 # T170a: A dead runner's node counts as idle while its units still stop
 
-Status: open
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -13,12 +13,14 @@ The next runner clears up before its first report. The device's holder has gone,
 
 ## Fix
 
-None has been tried. That runner could report `Stopping` while it clears up.
+The next runner reports `Stopping` while it clears up. Until it reports, the node's note says that units may be left, and no stop is confirmed.
+
+If no runner returns within 2 s, the standby may still start. The device is dead by then, and otherwise nobody would sell.
 
 ## Test
 
-`a_stop_waits_for_the_units_of_a_dead_runner` is expected to fail.
+`a_stop_waits_for_the_units_of_a_dead_runner`; installed, `stop_after_killed_runner`. The model's runner never died, and `killed_runner` asked for nothing meanwhile.
 
 ## Cost
 
-None, since nothing was changed.
+After a runner's death, the restart waits for its slowest unit. A stop is refused until a runner is back there, or the other node serves.

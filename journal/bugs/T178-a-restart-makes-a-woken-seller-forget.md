@@ -1,6 +1,6 @@
 # T178: A woken seller whose service has restarted sells on until the link returns
 
-Status: open
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -13,12 +13,12 @@ It woke after a takeover, cut off from both networks, and its database crashed o
 
 ## Fix
 
-None has been tried. The mark of the outage could pass to the next run, as the seniority does.
+The record keeps the mark until the two are linked with at most one seller. A later run stops only for a rival that says it has served for longer, and never for an unknown answer.
 
 ## Test
 
-`a_woken_seller_makes_way_although` is expected to fail.
+`a_woken_seller_makes_way_although`, also through a restart of the daemon. The judge had the same mistake, and forbade that stop. It now demands it.
 
 ## Cost
 
-None, since nothing was changed.
+One more field in the record, which 0.2.0 ignores.

@@ -14,3 +14,7 @@ The request fails if the address answers by then.
 ## Test
 
 `a_start_fails_if_the_address_answers_just_after`.
+
+## Cost
+
+Such a start fails, and must be asked for again once the address is free.
