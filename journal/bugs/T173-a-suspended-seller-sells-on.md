@@ -19,7 +19,7 @@ Comparing the two nodes' times apart would work only at the meeting, and would n
 
 ## Test
 
-Installed, `suspended_in_a_cut`.
+Installed, `suspended_in_a_cut`. With the hardware clock left out, it fails: the woken seller had not stopped after 120 s.
 
 ## Cost
 

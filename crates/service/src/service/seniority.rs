@@ -18,7 +18,8 @@ impl Service {
 
     pub(super) fn note_outage(&mut self, now: Duration, length: Duration) {
         if self.takeover().is_some_and(|it| length >= it) {
-            (self.woke_at, self.record.has_woken) = (Some(now), true);
+            self.woke_at = Some(now);
+            self.record.has_woken = true;
             (self.last_run, self.record.served_earlier) = (None, Duration::ZERO);
         }
     }
