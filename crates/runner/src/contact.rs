@@ -13,6 +13,7 @@ use twinvol_service::runner::{
 };
 
 use crate::address::{Rival, Standing};
+use crate::clocks::Clocks;
 use crate::settings::Settings;
 use crate::worker::{self, Board, Job, Worker, go_on};
 use crate::{growth, install};
@@ -21,8 +22,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// A halt waits this long for a daemon that may only be restarting, to write out what is cached.
 const HALT_PATIENCE: Duration = Duration::from_secs(10);
-/// Of the hardware clock.
-const TICK: Duration = Duration::from_secs(1);
 
 struct Contact {
     worker: Worker,
@@ -34,8 +33,8 @@ struct Contact {
     rival: Option<Rival>,
     reserved_at: Option<Instant>,
     heard_at: Instant,
-    /// The [`hardware_time`] of the report that was heard then.
-    reported_at: Option<Duration>,
+    /// When the report that was heard then was made.
+    reported_at: Option<Clocks>,
     /// What the device has been given, since it was last attached.
     size_bytes: u64,
 }
@@ -62,14 +61,14 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
             go_on(contact.reload());
         }
         contact.mind_device();
-        let made_at = hardware_time();
+        let made_at = Clocks::read();
         let report = contact.report(made_at);
         let brief = exchange(&report);
         if let (true, Err(error)) = (std::mem::replace(&mut was_heard, brief.is_ok()), &brief) {
             eprintln!("waiting for the daemon: {error:#}");
         }
         if was_heard {
-            (contact.heard_at, contact.reported_at) = (Instant::now(), made_at);
+            (contact.heard_at, contact.reported_at) = (Instant::now(), Some(made_at));
         }
         let brief = brief.unwrap_or_default();
         if let Some((began, departure)) = &mut departure
@@ -114,9 +113,8 @@ impl Contact {
         }
     }
 
-    fn report(&self, made_at: Option<Duration>) -> Report {
-        let passed =
-            made_at.zip(self.reported_at).map(|(now, then)| now.saturating_sub(then + TICK));
+    fn report(&self, made_at: Clocks) -> Report {
+        let passed = self.reported_at.map(|then| made_at.since(then));
         let board = self.worker.board();
         let running = board.running.as_deref().filter(|_| board.kept.is_none());
         let probe = self.probe();
@@ -233,12 +231,6 @@ impl Contact {
             running.attachment.detach();
         }
     }
-}
-
-/// A hypervisor that pauses a guest stops all of its clocks but this one.
-fn hardware_time() -> Option<Duration> {
-    let seconds = std::fs::read_to_string("/sys/class/rtc/rtc0/since_epoch").ok()?;
-    seconds.trim().parse().ok().map(Duration::from_secs)
 }
 
 fn find_hazard(settings: &Settings) -> Option<String> {

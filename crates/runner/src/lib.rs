@@ -14,6 +14,7 @@
 mod address;
 mod attachment;
 mod bare;
+mod clocks;
 mod contact;
 mod growth;
 mod install;
