@@ -23,4 +23,4 @@ Installed, `suspended_in_a_cut`. With the hardware clock left out, it fails: the
 
 ## Cost
 
-Two sellers settle up to 0.2 s later. Setting the hardware clock forward by `--takeover` counts as an outage. A guest whose hardware clock stops too, or that has none, still cannot tell.
+Two sellers settle up to 0.2 s later. Setting the hardware clock forward by `--takeover` counted as an outage, until [T211](T211-setting-the-clock-costs-the-seniority.md). A guest whose hardware clock stops too, or that has none, still cannot tell.
