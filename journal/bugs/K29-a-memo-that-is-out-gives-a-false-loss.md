@@ -14,10 +14,12 @@ The memo still named an early write, of which that data disk had never had a dig
 ## Fix
 
 While the memo is late, the store keeps the hashes of its last durable save and of the next seven (`durability/own.rs`). A start that finds one of those knows it for this life's, and goes by the store's later note.
+It does the same for the last save that was written but not synced, which a kill leaves in the cache.
 
 ## Tests
 
 `a_memo_that_failed_in_a_long_cut_is_no_loss_beside_a_new_disk` and `a_memo_that_failed_beside_a_full_disk_is_no_loss` fail without the fix.
+So does `a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss`.
 
 ## Cost
 
@@ -25,6 +27,6 @@ Each save is hashed once more. The store has a note that 0.2.0 ignores.
 
 ## What is left
 
-A failing disk may keep some save from the middle of its outage, which no bounded record can name. R9 has that argument, and the false reports that follow from a restored memo.
-`a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss` is expected to fail.
+Through errors or a power loss, a failing disk may keep any save from the middle of its outage, which no bounded record can name. R9 has that argument, and the false reports that follow from a restored memo.
+`a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_no_loss` is expected to fail.
 Two stalls and a kill ([N179](N179-a-stall-within-the-stamp.md)), or a `chown` of the memo and its stamp after a crash, are forms of [K30](K30-a-chown-after-a-crash.md).

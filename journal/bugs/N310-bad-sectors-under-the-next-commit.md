@@ -22,6 +22,18 @@ That fix lost data, as [K19](K19-an-unreadable-end-of-the-log-is-overwritten.md)
 `a_node_starts_although_two_sectors_after_its_log_are_bad` is expected to fail. None of 16,000 random schedules
 showed it, and seed 7800386 did. So did one of 22,500 later ones, 88300093 `--swarm`, and seed 461 `--restores` does in `make test`.
 
+## A second attempt
+
+`experiments/withheld-commits.patch` counts a commit as durable only once a later one or the superblocks vouch for it,
+unless it has only writes that the memo covers. A start may then pass an unreadable end that hides one commit at most.
+The tests of this bug, of [T151](T151-a-dropped-write-was-sent.md) and of T116's rest passed with it, and so did those of T116 and K19.
+
+It was undone, since 7 of the first 720 tests of the simulator failed. In three, a full disk refused sales. In one, a sale waited
+during a comparison, and in one the first lone write took a second sync. Two are of a `resolve` beside a full disk.
+Their causes were not looked for, and no random schedule was run. So this is no limit of two nodes: withholding fewer kinds of commit may work.
+
+Seed 19000410000316 shows this bug too.
+
 ## Cost
 
 Such a node has to be refilled, as for two bad blocks in any other frame.

@@ -34,6 +34,7 @@ Any wrong bytes count now (`wrong_bytes_show_a_torn_commit`).
 A commit with an unreadable, unanswered write of the volume is still dropped whole. Keeping it was tried, and caused
 [T154](T154-a-kept-commit-costs-the-older-block.md). To keep all but that write, a start would have to put the older block into each
 version of that commit before it vouches for it. `a_snapshot_outlasts_an_unreadable_write_in_its_commit` is expected to fail.
+It passed with [an attempt](N310-bad-sectors-under-the-next-commit.md#a-second-attempt) that was undone.
 
 ## What else was weighed
 

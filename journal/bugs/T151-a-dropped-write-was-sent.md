@@ -18,6 +18,8 @@ once it is durable, so the peer takes its absence for a restore.
 Keeping the commit if the memo says that it may have been sent. That save runs beside the commit, so a torn sector would
 again cost the older sale under it, which is worse. The meeting would have to learn that the start had guessed. That was not built.
 
+Sending such a write only once a later commit vouches for it passed the test, and broke others: see [N310](N310-bad-sectors-under-the-next-commit.md#a-second-attempt).
+
 ## Test
 
 `an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` is expected to fail. Since later changes to

@@ -170,6 +170,29 @@ fn an_unreadable_sector_on_the_source_does_not_take_its_neighbours_with_it() {
     only_these_are_lost(&pair, record, &[100]);
 }
 
+/// T230.
+#[test]
+fn attach_does_not_write_over_a_sale_whose_head_it_cannot_read() {
+    wait_for_turn();
+    let disk = ScratchedDisk::new();
+    let depot = depot().config(NO_SCRUB).config("disk_timeout = '60s'");
+    let pair = with_data_in(depot, Side::A, &disk.join("a"));
+    pair.b.stop();
+    let mut client = pair.a.client();
+    (1..=3).for_each(|sale| client.write(0, &[sale; 4096]).unwrap());
+    disk.drop_out(|| {
+        client.write(BLOCK, &[9; 4096]).expect_err("no disk takes it");
+        pair.a.wait_for("failed");
+    });
+    disk.scratch_before(&[3; 4096]);
+    pair.a.run("attach", &[]).refused();
+    disk.polish();
+    pair.a.run("attach", &[]).ok();
+    pair.b.start();
+    pair.wait_for("connected");
+    assert!(pair.a.client().read(0, 4096).unwrap() == [3; 4096]);
+}
+
 #[test]
 fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
     let (_disk, pair) = with_a_short_log(Side::B);

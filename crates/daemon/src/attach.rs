@@ -24,7 +24,7 @@ impl Handle {
     }
 
     fn attach_here(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { waker, lock, attempts, identity, config, stranded, reserve }) =
+        let (directory, Opener { waker, lock, attempts, identity, config, reserve }) =
             (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
@@ -52,6 +52,7 @@ impl Handle {
         }
         // The files' locks keep this from the old disk while that still has writes under way.
         let mut files = directory.open_store(lock, true)?;
+        let stranded = &self.call(Call::Stranded).wait()?;
         let config =
             Config { home: files.home(), home_since: files.home_since(), ..config.clone() };
         let failed = || format!("cannot open the store in {}", data.display());

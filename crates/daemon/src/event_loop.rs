@@ -611,6 +611,7 @@ impl EventLoop {
                     None => drop(answer.send(self.may_attach() && !self.must_keep_files())),
                 }
             }
+            Call::Stranded(answer) => drop(answer.send(self.node.stranded())),
             Call::Attach(disk, answer) => drop(answer.send(self.attach(now, *disk))),
         }
     }

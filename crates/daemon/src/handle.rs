@@ -60,6 +60,7 @@ pub(super) enum Call {
     ListenForClients(Socket, Sender<std::io::Result<()>>),
     /// The answer waits until the disk has shown whether it works.
     MayAttach(Sender<bool>),
+    Stranded(Sender<twinvol_mirror::Stranded>),
     Attach(Box<NewDisk>, Sender<Result<()>>),
     Service(ServiceCall),
 }

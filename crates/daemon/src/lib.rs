@@ -147,7 +147,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     twinvol_admin::tls::gather_entropy();
     let Recovered { node, reserve, config, engine, gauge, memo_shares_disk } =
         recovery.wait()??;
-    let (stranded, size_bytes) = (node.stranded(), node.size_bytes());
+    let size_bytes = node.size_bytes();
 
     let parts = Parts {
         node,
@@ -169,7 +169,6 @@ pub fn serve(directory: &Directory) -> Result<()> {
             attempts: Default::default(),
             identity: settings.identity(),
             config: config.clone(),
-            stranded,
             reserve,
         },
     };

@@ -17,7 +17,6 @@ pub(super) struct Opener {
     pub(super) attempts: Mutex<Attempts>,
     pub(super) identity: Identity,
     pub(super) config: Config,
-    pub(super) stranded: twinvol_mirror::Stranded,
     pub(super) reserve: SharedReserve,
 }
 

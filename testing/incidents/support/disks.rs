@@ -351,7 +351,7 @@ impl FaultyDisk {
 pub(crate) struct ScratchedDisk {
     mount: Mount,
     device: FuseFile,
-    /// Holds the `image`, and the offset of the `bad` sector.
+    /// Holds the `image`, and the first and last offset that are `bad`. Writes fail while `bad-writes` exists.
     files: TempDir,
 }
 
@@ -361,15 +361,17 @@ impl ScratchedDisk {
         let (image, bad) = (files.path().join("image"), files.path().join("bad"));
         File::create(&image).unwrap().set_len(256 << 20).unwrap();
         Mount::format(&image);
-        fs::write(&bad, "-1").unwrap();
+        fs::write(&bad, "-1 -1").unwrap();
         let (image, bad) = (text(&image), text(&bad));
         let read = format!(
-            "pread=read bad <{bad}; \
-             if [ $bad -ge $4 ] && [ $bad -lt $(($4 + $3)) ]; then echo EIO >&2; exit 1; fi; \
+            "pread=read first last <{bad}; \
+             if [ $last -ge $4 ] && [ $first -lt $(($4 + $3)) ]; then echo EIO >&2; exit 1; fi; \
              dd if={image} skip=$4 count=$3 bs=1M iflag=skip_bytes,count_bytes status=none"
         );
-        let write =
-            format!("pwrite=dd of={image} seek=$4 bs=1M oflag=seek_bytes conv=notrunc status=none");
+        let write = format!(
+            "pwrite=if [ -e {bad}-writes ]; then echo EIO >&2; exit 1; fi; \
+             dd of={image} seek=$4 bs=1M oflag=seek_bytes conv=notrunc status=none"
+        );
         let size = format!("get_size=stat -c %s {image}");
         let server = ["--command", "nbdkit", "-s", "--log=null", "eval", &size, &read, &write];
         let device = FuseFile::new(&server);
@@ -384,7 +386,32 @@ impl ScratchedDisk {
     pub(crate) fn scratch(&self, content: &[u8]) {
         let found = pages(&self.files.path().join("image"), |page| page == content);
         assert_eq!(found.len(), 1, "the block is on the disk once");
-        fs::write(self.files.path().join("bad"), found[0].to_string()).unwrap();
+        self.set_bad(&format!("{0} {0}", found[0]));
+    }
+
+    /// The same for the two blocks before it instead.
+    pub(crate) fn scratch_before(&self, content: &[u8]) {
+        let found = pages(&self.files.path().join("image"), |page| page == content)[0];
+        self.set_bad(&format!("{} {}", found - 8192, found - 1));
+    }
+
+    pub(crate) fn polish(&self) {
+        self.set_bad("-1 -1");
+    }
+
+    /// Writes fail during `outage`, and then it is mounted afresh.
+    pub(crate) fn drop_out(&self, outage: impl FnOnce()) {
+        let (trigger, device) = (self.files.path().join("bad-writes"), self.device.path());
+        File::create(&trigger).unwrap();
+        outage();
+        fs::remove_file(trigger).unwrap();
+        assert!(self.mount.unmount(), "the failed disk is still in use");
+        self.device.drop_cache();
+        tool("mount", &["-t", "ext4", "-o", "loop", text(&device), text(&self.join(""))]);
+    }
+
+    fn set_bad(&self, offsets: &str) {
+        fs::write(self.files.path().join("bad"), offsets).unwrap();
         self.device.drop_cache();
     }
 }

@@ -49,11 +49,13 @@ impl Found {
 }
 
 /// The store's last commits cannot show by themselves whether they are damaged or torn. Nor need it have
-/// those that the memo carries, or that are `stranded`.
+/// those that the memo carries, or that are `stranded`. A running node has said nothing of any after the last
+/// that it has `seen` durable.
 pub(super) fn recover_store(
     disk: &mut dyn Disk,
     copy: Option<&Memo>,
     stranded: &[Sealed],
+    seen: Option<u64>,
     convert: impl FnOnce(&mut dyn Disk, OlderStore) -> Result<Recovered, OpenError>,
 ) -> Result<Recovered, OpenError> {
     if let Some(older) = OlderStore::find_with(disk, copy, stranded)? {
@@ -64,11 +66,12 @@ pub(super) fn recover_store(
     let carried = carried(recovered.contents.note(KEY), copy, stranded);
     recovered.put_back(&carried)?;
     if recovered.doubts.has_unreadable_data {
-        let mut without = twinvol_store::recover_without_unreadable(disk, durable)?;
+        let mut without = twinvol_store::recover_without_unreadable(disk, durable.or(seen))?;
         without.put_back(&carried)?;
         let is_all_back =
             without.commits + without.put_back >= recovered.commits + recovered.put_back;
         if is_all_back
+            || seen.is_some_and(|it| without.has_commit(it))
             || (is_better_without(disk, &recovered, &without)?
                 && has_all_answered(copy, &without, recovered.doubts.unreadable_end.is_none())?)
         {

@@ -75,6 +75,7 @@ impl Versions {
 
     pub(crate) fn memo_written(&mut self, save: SaveId) {
         self.saving.saves.written(save);
+        self.saving.own.written(save);
     }
 
     pub(crate) fn memo_saved(&mut self, save: SaveId) {

@@ -228,6 +228,27 @@ fn attach_drops_no_sale_that_it_cannot_read() {
     }
 }
 
+/// T231. The disk fails within the commit, and may keep any of it.
+#[test]
+fn a_torn_sector_under_a_failed_write_costs_no_older_sale_at_attach() {
+    let mut torn = 0;
+    for seed in 0..24 {
+        let (mut pair, older) = alone(seed, false);
+        let end = pair.last_logged_data(A);
+        pair.fail_disk(A, Some(0));
+        pair.begin_write(A, 0);
+        pair.run_for(millis(3000));
+        pair.fail_disk(A, None);
+        if let Some(data) = pair.last_logged_data(A).filter(|&it| Some(it) != end) {
+            pair.tear_sector(A, data);
+            assert!(pair.attach(A, false));
+            assert_eq!(pair.read(A, 0), older);
+            torn += 1;
+        }
+    }
+    assert!(torn > 0);
+}
+
 /// N310.
 #[test]
 #[should_panic(expected = "it does not start")]

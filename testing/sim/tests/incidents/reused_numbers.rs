@@ -926,9 +926,19 @@ fn a_memo_that_failed_beside_a_full_disk_is_no_loss_once_that_has_caught_up() {
 
 /// K29.
 #[test]
-#[should_panic(expected = "B is outdated, but nobody replaced a disk")]
 fn a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss() {
-    let mut setup = twinvol_sim::Setup::new(5, twinvol_sim::Layout::dense(32));
+    restart_after_a_long_outage_of_the_memo(5, |pair| pair.kill(B));
+}
+
+/// What is left of K29.
+#[test]
+#[should_panic(expected = "B is outdated, but nobody replaced a disk")]
+fn a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_no_loss() {
+    (0..16).for_each(|seed| restart_after_a_long_outage_of_the_memo(seed, |it| it.lose_power(B)));
+}
+
+fn restart_after_a_long_outage_of_the_memo(seed: u64, crash: fn(&mut Pair)) {
+    let mut setup = twinvol_sim::Setup::new(seed, twinvol_sim::Layout::dense(32));
     setup.config.pins_in_list = 64;
     let mut pair = crate::filled_with(setup);
     pair.separate();
@@ -936,7 +946,7 @@ fn a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss() {
     sell_on(&mut pair, 100);
     pair.hang_memo(B, true);
     sell_on(&mut pair, 4200);
-    pair.kill(B);
+    crash(&mut pair);
     pair.start(B);
     pair.run_for(millis(100));
 }
