@@ -142,6 +142,18 @@ fn an_intermediate_certificate_that_has_ended_is_critical() {
     assert!(!connects(&pair, "TLSv1_3"));
 }
 
+/// T241.
+#[test]
+fn an_authority_that_has_ended_is_critical() {
+    let pair = with_tls(400);
+    let script =
+        "openssl x509 -in ca-cert.pem -key ca-key.pem -days -1 -out ended; mv ended ca-cert.pem";
+    shell(pair.scratch(), script);
+    assert!(!connects(&pair, "TLSv1_3"));
+    wait_for_findings(&pair.a, &["CERTIFICATE_INVALID"]);
+    assert_critical(&pair.a, "CERTIFICATE_INVALID");
+}
+
 #[test]
 fn a_node_whose_nbd_port_is_taken_mirrors_and_serves_once_that_is_free() {
     let pair = depot().nbd_over_tcp().init();

@@ -107,6 +107,14 @@ impl Certificates {
                 units::date(ends)
             )));
         }
+        // This node does not mind, but QEMU and libnbd do.
+        if let Some(end) = ends[1].filter(|&end| end < now) {
+            return Some(health::CERTIFICATE_INVALID.finding(format!(
+                "clients that check {} cannot connect, since it was valid only until {}; check the clock, or {next_step}",
+                self.files.client_ca.display(),
+                units::date(end)
+            )));
+        }
         let paths = [&self.files.certificate, &self.files.client_ca];
         let first = ends.into_iter().zip(paths).filter_map(|(end, path)| Some((end?, path))).min();
         let message = match first.filter(|(end, _)| *end < now + NOTICE_SECONDS) {
