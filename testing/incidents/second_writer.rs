@@ -243,6 +243,45 @@ os.write(os.open('/proc/self/comm', os.O_WRONLY), b'flusher')";
     assert_stays_fenced(&exclusive().start().a, fork);
 }
 
+/// A worker is fenced, and then another process of its program opens the volume.
+const FENCED_WORKER: &str = "
+import nbd, os, signal, subprocess, sys, time
+uri, twinvol, directory, case = sys.argv[1:]
+launcher, fenced, done = os.getpid(), os.pipe(), os.pipe()
+def reopen():
+    try: nbd.NBD().connect_uri(uri); print('let in', flush=True)
+    except nbd.Error: print('refused', flush=True)
+    os.write(done[1], b'.')
+    os._exit(0)
+if not os.fork():
+    signal.alarm(60)
+    if case != 'orphan': os.write(os.open('/proc/self/comm', os.O_WRONLY), b'worker')
+    first = nbd.NBD(); first.connect_uri(uri); first.pwrite(b'sale', 0)
+    subprocess.run([twinvol, 'hold', directory, '--release', '--yes'], check=True, stdout=2)
+    os.write(fenced[1], b'.'); os.read(done[0], 1)
+    os._exit(0)
+os.close(fenced[1]); assert os.read(fenced[0], 1)
+if case == 'parent': reopen()
+if not os.fork():
+    while case != 'sibling' and os.getppid() == launcher: time.sleep(0.01)
+    if case == 'daemon': os.setsid()
+    reopen()
+if case == 'sibling': os.wait()";
+
+/// T240. Another daemon looks like the last case: it has the same adopter, and a session of its own.
+#[test]
+fn a_fenced_workers_parent_and_siblings_are_fenced_too() {
+    let answers = ["parent", "sibling", "orphan", "daemon"].map(|case| {
+        let pair = exclusive().start();
+        // `cat` waits for the orphans.
+        let mut shell = pair.a.command("sh");
+        shell.args(["-c", "/usr/bin/python3 -c \"$@\" | cat", "sh", FENCED_WORKER]);
+        shell.args([&pair.a.uri().to_string(), BINARY, text(&pair.a.settings.dir), case]);
+        run(&mut shell).ok().trim().to_owned()
+    });
+    assert_eq!(answers, ["refused", "refused", "refused", "let in"]);
+}
+
 /// Open bug K21.
 #[test]
 #[should_panic = "gave Some(0), not 1"]

@@ -322,6 +322,7 @@ impl Clients {
                 continue;
             }
             node.find_programs(|key| self.names.run_of(key));
+            node.find_families(|key| self.names.family_of(key));
             let who = client.who.clone().expect("it was named").into();
             let (client, writable) = (client.serial, client.is_writable);
             node.handle(now, Event::Opening { client, who, writable });

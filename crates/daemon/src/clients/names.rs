@@ -100,10 +100,12 @@ impl Names {
 
     /// Of a client that has no connection.
     pub(super) fn run_of(&self, key: &str) -> String {
-        let process = parse_process_key(key).and_then(|(_, pid, started)| {
-            Process::with(pid.as_raw_pid().cast_unsigned()).filter(|it| Some(it.started) == started)
-        });
+        let process = process_with(key);
         process.map_or_else(|| key.to_owned(), |it| self.machine.key_of(&it.first_of_program()))
+    }
+
+    pub(super) fn family_of(&self, key: &str) -> Option<String> {
+        process::surely(|| Some(self.machine.family_of(&process_with(key)?))).ok()?
     }
 
     pub(super) fn next_found(&self) -> Option<(Connection, io::Result<Client>)> {
@@ -154,6 +156,11 @@ pub(super) fn parse_process_key(key: &str) -> Option<(&str, Pid, Option<u64>)> {
     Some((boot_id, pid, Some(started.parse().ok()?).filter(|&ticks| ticks != 0)))
 }
 
+fn process_with(key: &str) -> Option<Process> {
+    let (_, pid, started) = parse_process_key(key)?;
+    Process::with(pid.as_raw_pid().cast_unsigned()).filter(|it| Some(it.started) == started)
+}
+
 const NBD_CLIENT: &str = "nbd-client";
 /// In a manner. QEMU and libnbd ask for those, and the kernel's client does not.
 const STRUCTURED_REPLIES: u8 = 1 << 6;
@@ -183,6 +190,12 @@ impl Machine {
         process_key(&self.boot_id, process.pid, Some(process.started))
     }
 
+    /// The eldest forker may be an adopter. Its other children are then daemons, with sessions of their own.
+    fn family_of(&self, process: &Process) -> String {
+        let eldest = process.forkers().last();
+        format!("{} {}", self.key_of(eldest.as_ref().unwrap_or(process)), process.session)
+    }
+
     fn process(&self, pid: u32, process: Option<Process>, uid: u32, manner: Manner) -> Client {
         let command = process.as_ref().map_or("a process", |it| &it.command);
         let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
@@ -199,8 +212,9 @@ impl Machine {
             }
             _ => Likeness::Same,
         };
+        let family = process.as_ref().map(|it| self.family_of(it));
         Client {
-            program: Some(Program { forkers, ..Program::new(run, likeness) }),
+            program: Some(Program { forkers, family, ..Program::new(run, likeness) }),
             key: by_command.unwrap_or_else(by_pid),
             is_process: true,
             is_local: true,

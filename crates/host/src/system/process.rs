@@ -42,6 +42,7 @@ pub struct Process {
     /// In clock ticks since the boot. It tells this process from a later one with its pid.
     pub started: u64,
     parent: u32,
+    pub session: u32,
     /// All its threads have ended, and only its parent has yet to notice.
     is_zombie: bool,
     /// It has started no other program since it was forked.
@@ -94,7 +95,8 @@ impl Process {
         let is_zombie = matches!((field(3)?, field(20)?), ("Z" | "X", "0" | "1"));
         const PF_FORKNOEXEC: u64 = 0x40;
         let is_fork = field(9)?.parse::<u64>().ok()? & PF_FORKNOEXEC != 0;
-        Some(Process { pid, command: command.to_owned(), started, parent, is_zombie, is_fork })
+        let (command, session) = (command.to_owned(), field(6)?.parse().unwrap_or(0));
+        Some(Process { pid, command, started, parent, session, is_zombie, is_fork })
     }
 }
 
@@ -318,6 +320,7 @@ mod tests {
             command: "a) R 9 (b".into(),
             started: 555,
             parent: 3,
+            session: 7,
             is_zombie: false,
             is_fork: false,
         };

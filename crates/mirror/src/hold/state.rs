@@ -462,6 +462,15 @@ impl Hold {
         }
     }
 
+    /// See [`crate::Node::find_families`].
+    pub(crate) fn find_families(&mut self, family_of: impl Fn(&str) -> Option<String>) {
+        for known in self.saved.clients.iter_mut().filter(|it| it.role == Role::Fenced) {
+            if let Some(program) = &mut known.client.program {
+                program.family = family_of(&known.client.key).or(program.family.take());
+            }
+        }
+    }
+
     fn admitted(&self) -> impl Iterator<Item = &Connection> {
         self.connections.values().filter(|it| it.stage != Stage::Undecided)
     }
