@@ -291,3 +291,25 @@ fn a_second_qemu_at_the_holders_address_is_refused() {
     assert!(holder.write(100, 1));
     import(&pair, &pair.b, &address.export("").to_string()).refused();
 }
+
+/// Open bug K41. Each worker drops its connection and lives on, so the node must remember it.
+#[test]
+#[should_panic = "a new client is kept out"]
+fn remembered_clients_keep_no_new_one_out() {
+    let script = "
+import nbd, os, sys
+answers, end = os.pipe(), os.pipe()
+for count in range(400):
+    if not os.fork():
+        os.close(end[1])
+        try: nbd.NBD().connect_uri(sys.argv[1]); os.write(answers[1], b'y')
+        except nbd.Error: os.write(answers[1], b'n')
+        os.read(end[0], 1)
+        os._exit(0)
+    if os.read(answers[0], 1) == b'n': break
+print(count)";
+    let pair = exclusive().start();
+    let mut python = pair.a.command("/usr/bin/python3");
+    let count = run(python.args(["-c", script, &pair.a.uri().to_string()])).ok();
+    assert_eq!(count.trim(), "399", "a new client is kept out");
+}

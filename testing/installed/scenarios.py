@@ -3,6 +3,7 @@
 import json
 import re
 import time
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from depot import DATABASE, SET
@@ -384,6 +385,28 @@ def fenced_device(depot, seller, standby):
     assert "fenced" in failure[0]["reason"], failure
     depot.await_sales()
     seller.run("systemctl stop idle")
+
+
+@scenario
+def evicted_nbd_client(depot, seller, standby):
+    """T208: the runbook's step must end the requests that the kernel had sent."""
+    runbook = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    detach = re.search(r"With `nbd-client`, first run `([^`]*)`", runbook)[1]
+    seller.run("""twinvol service stop depot; udevadm settle
+        nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0
+        systemd-run -q --collect fio --name=busy --filename=/dev/nbd0 --readonly --rw=randread --direct=1 \
+            --ioengine=libaio --iodepth=32 --time_based --runtime=999""")
+
+    def in_flight():
+        return sum(map(int, seller.run("cat /sys/block/nbd0/inflight").split()))
+
+    until("it is busy", lambda: in_flight() > 16)
+    standby.run("twinvol hold depot --take --yes")
+    time.sleep(3)
+    print(f"  {in_flight()} requests were left in flight")
+    seller.attempt(detach)
+    until("they have ended", lambda: not in_flight() and seller.attempt("pgrep -x fio").returncode == 1)
+    seller.run("twinvol service start depot")
 
 
 @scenario
