@@ -288,6 +288,32 @@ fn an_import_is_never_merged() {
     sale.assert_on(&pair.b);
 }
 
+/// T242.
+#[test]
+fn an_equal_import_is_not_undone_by_a_disk_that_comes_back() {
+    let pair = depot().cuttable().size_bytes(SMALL).start();
+    let backup = image(&pair, "backup", MIB);
+    import(&pair.a, &backup).ok();
+    pair.separate();
+    Record::written(&pair.b, 0..1);
+    pair.b.stop();
+    let data = pair.b.settings.dir.join("data");
+    std::fs::rename(&data, data.with_extension("first")).unwrap();
+    std::fs::create_dir(&data).unwrap();
+    pair.b.start();
+    pair.rejoin("connected");
+    twinvol_rig::wait_until("it is missed", || pair.a.status()["losses"] != json!([]));
+    import(&pair.a, &backup).ok();
+    pair.b.stop();
+    std::fs::rename(&data, data.with_extension("spare")).unwrap();
+    std::fs::rename(data.with_extension("first"), &data).unwrap();
+    pair.b.start();
+    twinvol_rig::wait_until("they have met", || {
+        ["connected", "diverged"].contains(&&*pair.b.state())
+    });
+    assert!(pair.a.reader().read(0, 4096).unwrap()[..] == std::fs::read(&backup).unwrap()[..4096]);
+}
+
 /// T200.
 #[test]
 fn an_import_in_a_cut_is_not_undone_although_it_changes_no_block() {

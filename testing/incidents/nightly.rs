@@ -499,6 +499,65 @@ fn a_backup_that_reconnects_to_the_other_node_gets_no_later_moment() {
     assert!(open_now(&pair.b).unwrap().read(512, 512).is_err(), "it has read a later moment");
 }
 
+/// T243.
+#[test]
+fn a_backup_that_reconnects_through_nbdkit_gets_no_later_moment() {
+    let pair = depot().start();
+    let script = "for at in 0 0 512; do sleep 1; /usr/bin/python3 -m nbd -u \"$uri\" -c \"h.pread(512, $at)\"; echo $?; done";
+    let uri = format!("uri={}", pair.a.settings.nbd.export("depot@now"));
+    let mut nbdkit = pair.a.command("nbdkit");
+    assert_eq!(
+        twinvol_rig::run(nbdkit.args(["-r", "-U-", "nbd", &uri, "--run", script])).ok().trim(),
+        "0\n0\n1"
+    );
+}
+
+/// T244.
+#[test]
+fn readers_that_hang_up_push_out_no_note_of_a_broken_backup() {
+    let pair = depot().start();
+    pair.a.run("snapshot", &["mon"]).ok();
+    let mut relay = open_now(&pair.a).unwrap();
+    relay.read(0, 512).unwrap();
+    relay.hang_up();
+    let script = "
+import nbd, os, sys
+def read(at): h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.pread(512, 512 * at)
+for at in range(70):
+    read(at)
+    if not os.fork(): read(0); os._exit(0)
+    os.wait()";
+    let uri = pair.a.settings.nbd.export("depot@mon").to_string();
+    twinvol_rig::run(pair.a.command("/usr/bin/python3").args(["-c", script, &uri])).ok();
+    assert!(open_now(&pair.a).unwrap().read(512, 512).is_err(), "it has read a later moment");
+}
+
+/// T245.
+#[test]
+fn a_path_whose_name_does_not_resolve_does_not_pass_for_a_stopped_peer() {
+    let pair = depot().cuttable().start();
+    pair.b.stop();
+    Record::written(&pair.a, 0..10);
+    // No name has an empty label, so no server is asked.
+    pair.b.run("set", &["peer=['gone..invalid:7', '127.0.0.1:7']"]).ok();
+    let export = pair.b.run("export", &[text(&pair.scratch().join("cold.img"))]);
+    assert_mentions(&export.refused(), "gone..invalid");
+}
+
+/// Open bug T246.
+#[test]
+#[should_panic = "it passes for a backup"]
+fn an_unfit_snapshot_is_no_backup_over_nbd_after_the_cut() {
+    let pair = depot().cuttable().start();
+    pair.separate();
+    Record::written(&pair.a, 0..10);
+    pair.b.run("snapshot", &["mon"]).ok();
+    pair.rejoin("connected");
+    let uri = pair.b.settings.nbd.export("depot@mon");
+    let opens = || pair.b.connect(&uri, twinvol_rig::PATIENCE).is_ok();
+    assert!(!twinvol_rig::within(twinvol_rig::PATIENCE, opens), "it passes for a backup");
+}
+
 /// T206.
 #[test]
 fn no_export_replaces_a_memo_that_has_been_moved() {

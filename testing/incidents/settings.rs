@@ -158,6 +158,27 @@ fn a_change_while_the_daemon_is_stopped_is_audited_once_at_its_next_start() {
     }
 }
 
+/// Open bug T247.
+#[test]
+#[should_panic = "it is logged again"]
+fn a_change_in_a_log_that_an_earlier_release_has_retired_is_not_logged_again() {
+    let pair = depot().start();
+    let (a, audited) = (&pair.a, pair.a.settings.dir.join("audited"));
+    a.run("set", &["hold_grace=10s"]).ok();
+    fs::hard_link(&audited, audited.with_extension("old")).unwrap();
+    a.run("set", &["reserve=5%"]).ok();
+    a.stop();
+    // As 0.2.0 leaves them.
+    fs::rename(audited.with_extension("old"), &audited).unwrap();
+    let log = a.settings.dir.join("audit.log");
+    fs::rename(&log, log.with_extension("retired")).unwrap();
+    a.start();
+    a.run("set", &["hold_grace=20s"]).ok();
+    let logged = || fs::read_to_string(&log).unwrap_or_default();
+    twinvol_rig::wait_until("that is logged", || logged().contains("\"20s\""));
+    assert!(!logged().contains("\"5%\""), "it is logged again");
+}
+
 /// T205.
 #[test]
 fn a_start_audits_the_undoing_of_a_change_that_an_earlier_release_has_logged() {

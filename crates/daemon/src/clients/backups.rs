@@ -10,8 +10,11 @@ use twinvol_host::directory::Directory;
 use twinvol_host::directory::open_backups::OpenBackup;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::on_call::OnCall;
+use twinvol_host::system::process::has_ended;
 use twinvol_host::units::unix_time;
 use twinvol_mirror::{Client, ClientId, Export};
+
+use super::names::parse_process_key;
 
 const MOST_BROKEN: usize = 64;
 /// An address, unlike a process, is also that of the next night's backup.
@@ -121,13 +124,28 @@ impl Backups {
         if !backup.is_process {
             backup.until_unix_seconds.get_or_insert(unix_time().as_secs() + ADDRESS_SECONDS);
         }
+        // Nothing begins at two places, so one further note stands for all the others.
+        let began_elsewhere = |it: &OpenBackup| {
+            is_namesake(&backup, it)
+                && it.snapshot == backup.snapshot
+                && it.first_offset.is_some_and(|it| Some(it) != backup.first_offset)
+        };
+        if self.broken.iter().any(began_elsewhere) {
+            backup.first_offset = None;
+        }
         let end = |it: &OpenBackup| it.until_unix_seconds.unwrap_or(u64::MAX);
         self.broken.retain(|it| {
             let is_alike = (it.snapshot, it.first_offset) == (backup.snapshot, backup.first_offset);
             !(is_namesake(&backup, it) && is_alike && end(it) <= end(&backup))
         });
         self.broken.push(backup);
-        self.broken.drain(..self.broken.len().saturating_sub(MOST_BROKEN));
+        if self.broken.len() > MOST_BROKEN {
+            let is_needless = |it: &OpenBackup| {
+                parse_process_key(&it.client)
+                    .is_some_and(|(_, pid, started)| has_ended(pid, started))
+            };
+            self.broken.remove(self.broken.iter().position(is_needless).unwrap_or(0));
+        }
     }
 
     fn save(&self) {

@@ -597,8 +597,11 @@ impl Client {
 
     pub(super) fn end_of_backup(&self) -> End {
         let is_local = self.who.as_ref().is_some_and(|it| it.is_local);
+        // It only relays, and disconnects politely even if its own client's connection has broken.
+        let is_nbdkit = self.who.as_ref().is_some_and(|it| it.name.starts_with("nbdkit ("));
         match self.has_had_error {
             Some(true) => End::Failed,
+            Some(false) if self.asked_to_disconnect && is_nbdkit => End::HungUp,
             Some(false) if self.asked_to_disconnect => End::Finished,
             Some(false) if is_local && (self.input_ended || self.stream.input_ends()) => {
                 End::HungUp

@@ -35,7 +35,10 @@ pub fn check_peer_is_not_ahead(settings: &Settings, key: &SecretKey) -> Result<(
         Ok(Some(true)) => Err(anyhow!("the other node has newer writes")),
         Ok(None) => Err(anyhow!("the other node's version does not say if it has newer writes")),
         Err(error) => match error.downcast_ref().map(io::Error::kind) {
-            Some(ErrorKind::ConnectionRefused) => Ok(()),
+            // A path whose name does not resolve has not been asked.
+            Some(ErrorKind::ConnectionRefused) => {
+                settings.peer.iter().try_for_each(|it| it.resolve().map(drop))
+            }
             _ => Err(error),
         },
     }

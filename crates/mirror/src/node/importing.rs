@@ -139,7 +139,10 @@ impl Node {
             return Ok(false);
         };
         // In a cut even an equal image must count, or whatever the peer has written would replace it.
-        let switches = changed_blocks > 0 || self.phase.session().is_none();
+        // So would the writes on a disk that is missed, if it came back.
+        let memo = self.parts.versions.memo();
+        let misses_disk = memo.losses().chain(memo.possible_losses()).next().is_some();
+        let switches = changed_blocks > 0 || self.phase.session().is_none() || misses_disk;
         if switches {
             self.start_afresh(asker.clone());
             self.memory.peer_missing_blocks = None;
