@@ -15,6 +15,8 @@ Two runs look alike to the empty node until the peer answers: in one a block hol
 
 `an_empty_disk_answers_nobody_until_it_has_met_its_peer` demands the wait before the meeting.
 
+The other half of K41 is that about 200 remembered clients keep new ones out. The memo has no room for more, and to forget one would let it back with a stale cache. `remembered_clients_keep_no_new_one_out` is expected to fail.
+
 ## Cost
 
 None.

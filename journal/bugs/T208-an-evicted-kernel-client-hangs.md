@@ -25,7 +25,7 @@ The node could answer what it has read before it closes, but not what is still o
 
 ## Test
 
-None, since only the manual changed.
+The installed scenario `evicted_nbd_client` takes that command from the runbook, and runs it on a busy, evicted device.
 
 ## Cost
 

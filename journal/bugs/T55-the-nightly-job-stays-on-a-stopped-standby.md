@@ -45,3 +45,7 @@ O11 promises. `a_stopped_standby_gives_no_backup_while_the_seller_is_down_too` i
 
 A seller that had since been given an empty or old disk, or that had only promoted, said that it had written nothing.
 Both count now.
+
+## Why the rest stays
+
+Two runs look alike. In both, `b` stops, then `a` stops, and `b` exports. In one, `a` sells in between. `b` has the same files and gets the same reset in both, and O11 demands an image in the run without a sale. A firewall that rejects sends that reset too.

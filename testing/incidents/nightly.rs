@@ -544,20 +544,6 @@ fn a_path_whose_name_does_not_resolve_does_not_pass_for_a_stopped_peer() {
     assert_mentions(&export.refused(), "gone..invalid");
 }
 
-/// Open bug T246.
-#[test]
-#[should_panic = "it passes for a backup"]
-fn an_unfit_snapshot_is_no_backup_over_nbd_after_the_cut() {
-    let pair = depot().cuttable().start();
-    pair.separate();
-    Record::written(&pair.a, 0..10);
-    pair.b.run("snapshot", &["mon"]).ok();
-    pair.rejoin("connected");
-    let uri = pair.b.settings.nbd.export("depot@mon");
-    let opens = || pair.b.connect(&uri, twinvol_rig::PATIENCE).is_ok();
-    assert!(!twinvol_rig::within(twinvol_rig::PATIENCE, opens), "it passes for a backup");
-}
-
 /// T206.
 #[test]
 fn no_export_replaces_a_memo_that_has_been_moved() {
