@@ -36,7 +36,12 @@ fn field(node: &Node, name: &str, field: &str) -> String {
 
 #[track_caller]
 fn assert_holds(node: &Node, name: &str, record: &Record) {
-    let uri = field(node, name, "uri").parse().unwrap();
+    assert_holds_at("uri", node, name, record);
+}
+
+#[track_caller]
+fn assert_holds_at(uri: &str, node: &Node, name: &str, record: &Record) {
+    let uri = field(node, name, uri).parse().unwrap();
     record.assert_in(&mut node.connect(&uri, twinvol_rig::PATIENCE).unwrap(), name);
 }
 
@@ -185,7 +190,7 @@ fn a_cut_off_standbys_snapshot_is_no_backup_and_its_name_means_the_sellers_only_
     pair.rejoin("connected");
     for node in pair.nodes() {
         assert_holds(node, "tue~a", &record);
-        assert_holds(node, "tue~b", &old);
+        assert_holds_at("inspect_uri", node, "tue~b", &old);
         shell(&pair, node, "tv export --snapshot tue tue.img --overwrite").ok();
         record.assert_in_image(&pair.scratch().join("tue.img"));
         let refusal = shell(&pair, node, "tv promote tue --yes").refused();
@@ -211,7 +216,9 @@ fn a_full_disk_gives_up_its_oldest_snapshots_on_the_record_and_fails_no_write() 
     assert_mentions(&shell(&pair, &pair.a, "tv export --since 0 out").refused(), "lack of room");
     pair.rejoin("connected");
     for (night, then) in nights.iter().enumerate().skip(nights.len() - kept.len()) {
-        pair.nodes().into_iter().for_each(|node| assert_holds(node, &night.to_string(), then));
+        pair.nodes()
+            .into_iter()
+            .for_each(|node| assert_holds_at("inspect_uri", node, &night.to_string(), then));
     }
 }
 
