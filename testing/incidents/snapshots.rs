@@ -191,6 +191,9 @@ fn a_cut_off_standbys_snapshot_is_no_backup_and_its_name_means_the_sellers_only_
     for node in pair.nodes() {
         assert_holds(node, "tue~a", &record);
         assert_holds_at("inspect_uri", node, "tue~b", &old);
+        // T261.
+        let backup = format!("nbdcopy '{}' null:", field(node, "tue~b", "uri"));
+        assert!(!shell(&pair, node, &backup).succeeded(), "it passes for a backup");
         shell(&pair, node, "tv export --snapshot tue tue.img --overwrite").ok();
         record.assert_in_image(&pair.scratch().join("tue.img"));
         let refusal = shell(&pair, node, "tv promote tue --yes").refused();

@@ -11,18 +11,23 @@ impl Node {
         self.parts.versions.snapshots().describe(self.parts.versions.contents())
     }
 
-    /// A node that may give no backup gives none by way of a snapshot either, unless that was fit to be one.
+    /// A snapshot is a backup only if it was fit when it was taken, or its node is the accepted survivor.
     /// During a loss none is: it may be older than the only backup of the lost writes. Nor is an old
     /// disk's, whose name may mean another one by now.
     pub fn may_open_snapshot(&self, id: CopyId) -> Result<(), Denial> {
         if self.parts.versions.is_suspect() && !self.parts.versions.ledger().empty {
             return Err(Denial::NoBackup(BackupFlaw::Behind));
         }
-        let flaw = self.parts.versions.snapshots().get(id).and_then(|it| it.listing.wish.flaw);
-        let flaw = self
-            .backup_flaw(self.settled_at())
-            .filter(|&it| flaw.is_some() || it == BackupFlaw::Loss);
-        flaw.map_or(Ok(()), |flaw| Err(Denial::NoBackup(flaw)))
+        let present_flaw = self.backup_flaw(self.settled_at());
+        if present_flaw == Some(BackupFlaw::Loss) {
+            return Err(Denial::NoBackup(BackupFlaw::Loss));
+        }
+        let is_vouched_for = |it: &Wish| {
+            self.instants.is_survivor && present_flaw.is_none() && it.node == self.identity().node
+        };
+        let wish = self.parts.versions.snapshots().get(id).map(|it| &it.listing.wish);
+        let flaw = wish.filter(|it| !is_vouched_for(it)).and_then(|it| it.flaw);
+        flaw.map_or(Ok(()), |flaw| Err(Denial::UnfitSnapshot(id, flaw)))
     }
 
     /// It waits for the same things as any instant.

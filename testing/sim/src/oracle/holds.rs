@@ -178,7 +178,9 @@ impl Oracle {
         );
         if let Err(denial) = result {
             let has_cause = match denial {
-                Denial::NoBackup(_) | Denial::TooManyBackups(_) => panic!("it asked for no backup"),
+                Denial::NoBackup(_) | Denial::UnfitSnapshot(..) | Denial::TooManyBackups(_) => {
+                    panic!("it asked for no backup")
+                }
                 Denial::Held { .. } => self.peer_may_hold(side, asked),
                 Denial::InUse { client: holder } => {
                     let holds = &self.holds[side];

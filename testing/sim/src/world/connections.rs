@@ -93,7 +93,9 @@ impl World {
             side,
             client,
             match denial {
-                Denial::NoBackup(_) | Denial::TooManyBackups(_) => panic!("it asked for no backup"),
+                Denial::NoBackup(_) | Denial::UnfitSnapshot(..) | Denial::TooManyBackups(_) => {
+                    panic!("it asked for no backup")
+                }
                 Denial::Held { .. } | Denial::InUse { .. } => RequestError::Held,
                 Denial::Fenced => RequestError::Fenced,
                 Denial::Behind { .. } | Denial::NoData | Denial::Undecided | Denial::Crowded => {
