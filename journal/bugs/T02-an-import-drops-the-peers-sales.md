@@ -1,6 +1,6 @@
 # T2: After an import, the peer drops sales before it has the copy
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the operator's tools.
 
 ## How it showed
@@ -22,3 +22,5 @@ Across an import whose copy is not whole here, a volume or replica becomes a cop
 ## What is left
 
 A node that has not met its peer since its start does not know that peer's release. Two fixes were weighed, and neither was built. To refuse every such import would stop a depot from restoring a backup beside a dead peer. To refuse the later meeting would leave all new sales on one disk until the upgrade.
+
+A third was built, and passed its test: `experiments/remember-the-peers-release.patch` keeps the peer's release in a new file. It came after this release's formats were frozen. With it, a node that has never met an upgraded peer refuses to import over data, even if that peer is dead.

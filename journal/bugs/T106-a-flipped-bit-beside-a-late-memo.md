@@ -1,6 +1,6 @@
 # T106: Beside a late memo, a flipped bit drops the last sale unreported
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the fixes of T5 and T81.
 
 ## How it showed

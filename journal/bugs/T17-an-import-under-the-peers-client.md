@@ -1,6 +1,6 @@
 # T17: An import in a cut takes writes from under the peer's client
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the operator's tools.
 
 ## How it showed

@@ -17,12 +17,12 @@ No disk was away during their equal imports.
 
 ## Fix
 
-It also counts while a loss or a possible loss is reported.
+It also counts if the peer's disk is out, or the memo has a loss: open, possible or accepted. A first fix counted only open losses, which missed the same run with an `accept`. To count every import would change a healthy pair's second pass too.
 
 ## Test
 
-`an_equal_import_is_not_undone_by_a_disk_that_comes_back`.
+`an_equal_import_is_not_undone_by_a_disk_that_comes_back`, and with `accept`, `an_equal_import_is_not_undone_by_a_disk_that_returns`. None has the peer's disk out.
 
 ## Cost
 
-Such an import keeps a copy that equals the volume.
+On a pair that has had a loss, an equal import keeps a copy that equals the volume.

@@ -330,6 +330,37 @@ fn an_import_in_a_cut_is_not_undone_although_it_changes_no_block() {
     assert!(pair.b.client().read(0, 4096).unwrap()[..] == std::fs::read(&backup).unwrap()[..4096]);
 }
 
+/// T260.
+#[test]
+fn an_equal_import_is_not_undone_by_a_disk_that_returns() {
+    for accepted_on in [None, Some(Side::A), Some(Side::B)] {
+        let mut pair = depot().cuttable().size_bytes(SMALL).start();
+        let (backup, first) = (image(&pair, "backup", MIB), pair.scratch().join("first"));
+        import(&pair.a, &backup).ok();
+        pair.separate();
+        Record::written(&pair.b, 0..1);
+        pair.b.stop();
+        fs::rename(&pair.b.settings.dir, &first).unwrap();
+        fs::create_dir(&pair.b.settings.dir).unwrap();
+        pair.replace_disk(Side::B);
+        pair.b.start();
+        pair.rejoin("connected");
+        if let Some(side) = accepted_on {
+            let reports = |node: &Node| node.status()["possible_losses"][0].is_object();
+            twinvol_rig::wait_until("both report a loss", || pair.nodes().into_iter().all(reports));
+            pair.node(side).run("accept", &["--yes"]).ok();
+            twinvol_rig::wait_until("it is accepted", || !reports(&pair.a));
+        }
+        import(&pair.a, &backup).ok();
+        pair.b.stop();
+        fs::rename(&pair.b.settings.dir, pair.scratch().join("spare")).unwrap();
+        fs::rename(&first, &pair.b.settings.dir).unwrap();
+        pair.b.start();
+        pair.wait_for("diverged");
+        assert_equal(&backup, &pair.a.read_only_uri());
+    }
+}
+
 #[test]
 fn an_import_whose_caller_has_gone_by_its_end_changes_nothing() {
     use std::io::{BufRead, BufReader};

@@ -22,6 +22,11 @@ impl dyn Keeper {
         self.shown_losses().filter(|it| it.is_only_possible()).map(|it| &it.loss)
     }
 
+    /// Even one that is only possible, or has been accepted: its disk may still come back.
+    pub fn remembers_loss(&self) -> bool {
+        !self.memo().losses.is_empty() || !self.memo().accepted.is_empty()
+    }
+
     /// A disk that came back could mend something.
     pub fn awaits_disk(&self) -> bool {
         self.lacks_watermark() || self.memo().has_loss()

@@ -138,11 +138,10 @@ impl Node {
         let Some(changed_blocks) = changed_blocks.filter(|_| self.parts.writes.is_idle()) else {
             return Ok(false);
         };
-        // In a cut even an equal image must count, or whatever the peer has written would replace it.
-        // So would the writes on a disk that is missed, if it came back.
-        let memo = self.parts.versions.memo();
-        let misses_disk = memo.losses().chain(memo.possible_losses()).next().is_some();
-        let switches = changed_blocks > 0 || self.phase.session().is_none() || misses_disk;
+        // While a disk is away even an equal image must count, or that disk's writes would replace it.
+        let switches = changed_blocks > 0
+            || !self.phase.peer_has_disk()
+            || self.parts.versions.memo().remembers_loss();
         if switches {
             self.start_afresh(asker.clone());
             self.memory.peer_missing_blocks = None;
