@@ -83,8 +83,6 @@ struct Knowledge {
     serves_since: [Duration; 2],
     /// When this daemon last saw all of the service run here.
     saw_it_run_at: Option<Duration>,
-    /// The same for any of its units.
-    saw_a_part_run_at: Option<Duration>,
     /// This daemon has heard the seller's own questions at the address.
     has_heard_seller: bool,
     /// Its peer served when the two were last linked, or it has heard the address since.
@@ -122,12 +120,8 @@ impl Scene<'_> {
 impl Knowledge {
     fn begin_run(&mut self, scene: &Scene) {
         let (now, ended_at) = (scene.world.now(), self.saw_it_run_at);
-        for (since, ended_at) in
-            self.serves_since.iter_mut().zip([self.saw_a_part_run_at, ended_at])
-        {
-            if ended_at.is_none_or(|at| now > at + scene.longest_restart() + TURN) {
-                *since = now;
-            }
+        if ended_at.is_none_or(|at| now > at + scene.longest_restart() + TURN) {
+            self.serves_since = [now; 2];
         }
         // It may have learned that its peer has served meanwhile, or not have been sure of its runner.
         let doubted_at = self.address_heard_at.max(self.resumed_at);
@@ -143,7 +137,6 @@ impl Judge {
         (known.started_at, known.linked_at, known.ask) = (None, None, None);
         (known.starts_as_standby, known.has_heard_seller, known.saw_it_run_at) =
             (false, false, None);
-        known.saw_a_part_run_at = None;
         known.sold_apart[0] = known.sold_apart[0].saturating_sub(NEWS);
     }
 
@@ -322,9 +315,6 @@ impl Judge {
         let is_long = |at| at <= started_at && now + TURN > at + scene.longest_restart();
         if known.saw_it_run_at.is_none_or(is_long) {
             known.serves_since[1] = started_at;
-        }
-        if report.stage == Stage::Running {
-            known.saw_a_part_run_at = Some(now);
         }
         if report.stage == Stage::Running && report.lapse.is_none() {
             known.saw_it_run_at = Some(now);
