@@ -143,4 +143,5 @@ A fault test may be replaced only by one as strict. Each review says which repla
 - [changed-tests-round-6](changed-tests-round-6.md), [changed-tests-round-6-speed](changed-tests-round-6-speed.md): after release 0.1.0, and with the shorter write path, which left some weaker.
 - [changed-tests-round-7](changed-tests-round-7.md): with the paged store, which left some weaker.
 - [weaker-checks](weaker-checks.md): what had become weaker between 0.1.0 and 0.2.0, and what was put back.
+- [cost-of-fixes](cost-of-fixes.md): how much slower the fixes of bugs have made writes.
 - [changed-tests-round-8](changed-tests-round-8.md): after 310ae4ea. Four had become weaker, and were mended.

@@ -42,7 +42,7 @@ Both are replaced by the first test above, with the same demand of `WRITES_LOST`
 
 ## Cost
 
-Each reply waits for one more sync of a page, the third in a row. Between 7596207 and 59fde8f, one write in flight fell from 829 to 672 a second, and a saturated pair from 45,785 to 33,974 ([the figures](../../docs/benchmark.md#what-the-fixes-of-the-bugs-cost)).
+Each reply waits for one more sync of a page, the third in a row. Between 7596207 and 59fde8f, one write in flight fell from 829 to 672 a second, and a saturated pair from 45,785 to 33,974 ([the figures](../cost-of-fixes.md)).
 No release has the stamp, and an older version ignores it.
 
 ## What it cannot do

@@ -33,7 +33,7 @@ The first three of the simulator's and the one on a pause were seen to fail with
 ## Cost
 
 Speed: each batch of replies waits for one more write and sync, on the disk of the node's directory, after those of the data. A node has one more thread.
-With all fixes up to 1a0b7bc, against fd06d48, p99 at 15,000 writes/s went from 1.7 to 2.5 ms connected, and from 1.2 to 1.8 ms separated. One write in flight went from 2,321 to 1,226 a second connected, and from 3,029 to 1,658 separated. [The benchmark](../../docs/benchmark.md#what-the-fixes-of-the-bugs-cost) has the worse runs.
+With all fixes up to 1a0b7bc, against fd06d48, p99 at 15,000 writes/s went from 1.7 to 2.5 ms connected, and from 1.2 to 1.8 ms separated. One write in flight went from 2,321 to 1,226 a second connected, and from 3,029 to 1,658 separated. [The journal](../cost-of-fixes.md) has the worse runs.
 Availability: a memo's disk that hangs holds writes up once for half a second, where it was 10 ms. A limit of 10 ms would have let any busy disk reopen the hole.
 Format: the memo's file grows from 128 to 256 KiB.
 

@@ -1,0 +1,80 @@
+# What the fixes cost
+
+## Since 0.2.0
+
+[The benchmark](../docs/benchmark.md#what-the-fixes-of-the-bugs-cost) has the latest series, and its method. This one came an hour before it. In its run with a p99 of 17 ms, the CPUs waited 4.8 s for real ones.
+
+| | 8f0492bf | 0.2.0 |
+|---|---|---|
+| One write in flight through the leader, p50, µs | 1,134 (1,191) | 548 (586) |
+| 15,000 writes/s, p99, ms | 6.5 (17.3) | 3.6 (3.6) |
+| Saturated, writes/s | 31,600 (27,100) | 43,700 (41,000) |
+
+## Before 0.1.0
+
+Nothing was tuned. Each figure is the median (and the worst) of three runs, alternating between the two commits, on a 32-core AMD EPYC virtual machine that ran nothing else.
+Both nodes and both memos share its one disk. The runs were `cycle --idle-blocks 0 --split 6` and `peak --through a --cases one,separated-one,saturated`. Fixes after 59fde8f were not measured.
+
+| | 59fde8f | fd06d48 |
+|---|---|---|
+| p99 at 15,000 writes/s, connected, ms | 4.9 (5.2) | 1.6 (1.6) |
+| separated | 3.0 (3.1) | 1.2 (1.3) |
+| One write in flight, connected, writes/s | 672 (656) | 2,241 (2,225) |
+| separated | 1,049 (963) | 3,616 (3,355) |
+| Saturated, connected, writes/s | 33,974 (32,159) | 84,658 (75,353) |
+| Stall at a silent cut, ms | 749 (753) | 735 (758) |
+| Stall when the peer is killed, ms | 619 (635) | 224 (224) |
+
+Since 7596207, each reply also waits for a sync of the memo's stamp ([N149](bugs/N149-a-restore-after-a-power-loss-took-the-stamp.md)). These were the figures before that:
+
+| | 7596207 | fd06d48 |
+|---|---|---|
+| p99 at 15,000 writes/s, connected, ms | 3.8 (3.8) | 1.7 (1.7) |
+| separated | 2.4 (2.6) | 1.3 (1.3) |
+| One write in flight, connected, writes/s | 829 (737) | 2,311 (1,880) |
+| separated | 1,359 (1,184) | 3,284 (3,068) |
+| Saturated, connected, writes/s | 45,785 (41,671) | 79,659 (70,819) |
+| Stall at a silent cut, ms | 745 (757) | 737 (801) |
+| Stall when the peer is killed, ms | 670 (710) | 224 (224) |
+
+Since 7750877, each disk operation passes through another thread ([N65](bugs/N65-the-nbd-port-of-a-killed-daemon.md)), and each save of the memo looks at its file and stamps another (N123, N143 and N145). These were the figures before that:
+
+| | 7750877 | fd06d48 |
+|---|---|---|
+| p99 at 15,000 writes/s, connected, ms | 2.8 (3.0) | 1.6 (1.7) |
+| separated | 1.9 (2.0) | 1.2 (1.3) |
+| One write in flight, connected, writes/s | 1,039 (1,000) | 2,356 (2,112) |
+| separated | 1,673 (1,547) | 3,419 (3,140) |
+| Saturated, connected, writes/s | 53,174 (51,511) | 81,177 (75,166) |
+| Stall at a silent cut, ms | 758 (766) | 735 (769) |
+| Stall when the peer is killed, ms | 706 (714) | 228 (228) |
+
+An earlier measurement, made in the same way:
+
+| | 9f8051c | fd06d48 |
+|---|---|---|
+| p99 at 15,000 writes/s, connected, ms | 2.7 (3.5) | 1.7 (1.7) |
+| separated | 1.9 (2.1) | 1.4 (1.5) |
+| One write in flight, connected, writes/s | 1,094 (1,037) | 2,296 (2,282) |
+| separated | 1,436 (1,433) | 3,385 (2,945) |
+| Saturated, connected, writes/s | 48,365 (47,605) | 72,022 (63,208) |
+| Stall at a silent cut, ms | 799 (809) | 741 (768) |
+| Stall when the peer is killed, ms | 671 (751) | 221 (222) |
+
+Since 1a0b7bc, the standby also waits for its memo ([L21](bugs/L21-damage-to-the-last-commit.md)), each write has a digest ([R9](bugs/R09-reused-write-numbers.md)), and a writer waits out a lease ([N22](bugs/N22-connected-just-after-a-cut.md)). These were the figures before that:
+
+| | 1a0b7bc | fd06d48 |
+|---|---|---|
+| p99 at 15,000 writes/s, connected, ms | 2.5 (2.9) | 1.7 (1.8) |
+| separated | 1.8 (2.0) | 1.2 (1.4) |
+| resyncing | 7.2 (7.3) | 8.0 (9.3) |
+| diverged, with 15,000/s on each node | 6.4 (8.4) | 3.9 (4.8) |
+| while the replicas are fetched | 10.7 (10.7) | 7.4 (8.4) |
+| One write in flight, connected, writes/s | 1,226 (1,202) | 2,321 (2,019) |
+| separated | 1,658 (1,622) | 3,029 (3,008) |
+| Saturated, connected, writes/s | 60,001 (58,119) | 72,302 (66,839) |
+| Stall at a silent cut, ms | 727 (729) | 740 (777) |
+| Stall when the peer is killed, ms | 224 (226) | 222 (222) |
+| Time to level, as a share of the split | 0.27 (0.27) | 0.21 (0.23) |
+
+The likely cause of most of it is that each reply now waits for a second sync, that of the memo ([R2](bugs/R02-the-memos-second.md)). The fixes were not measured one by one.
