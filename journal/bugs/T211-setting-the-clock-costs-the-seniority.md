@@ -1,6 +1,6 @@
 # T211: Setting the clock makes the real seller the later one
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed

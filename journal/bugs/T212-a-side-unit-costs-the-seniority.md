@@ -1,6 +1,6 @@
 # T212: A minor unit's crash loop makes the real seller the later one
 
-Status: fixed
+Status: open
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -11,14 +11,15 @@ The standby had taken over, cut off from both networks. On the real seller a sec
 
 The outage was counted from the unit's first crash, although the database sold on.
 
-## Fix
+## What was tried
 
-That time counts as served, until the service has failed three times. Without that limit, a node whose only unit crashes for hours could beat the one that sells.
+`experiments/seniority-beside-a-crashing-unit.patch` counts that time as served, until the service has failed three times. It mended this case on two guests.
+But an independent test then saw a healthy node make way for a looping one, which no till could reach. The runner cannot tell which unit sells, so a node whose database crashed stayed the senior too. It was undone.
 
 ## Test
 
-`a_unit_that_keeps_crashing_costs_the_seniority`. The judge had the same mistake.
+`one_restart_for_a_crashing_unit_costs_no_seniority` is expected to fail.
 
 ## Cost
 
-For three tries, a node whose database is the crashing unit stays the senior. After them it is the later one, whichever unit crashes.
+None, since nothing was changed.

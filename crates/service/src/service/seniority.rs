@@ -32,10 +32,8 @@ impl Service {
     }
 
     pub(super) fn follow_run(&mut self) {
-        // Beside a unit that crashes the others may sell. But an endless loop must not stay the senior.
-        let may_sell = self.own_lapse().is_none() || !self.failures.are_many();
         match self.stage() {
-            Stage::Running if may_sell && !self.awaits_runner() => {
+            Stage::Running if self.own_lapse().is_none() && !self.awaits_runner() => {
                 self.last_run = Some((self.now, self.seniority()));
             }
             // The start itself has made the outage too long.

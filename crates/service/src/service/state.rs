@@ -35,7 +35,7 @@ pub struct Service {
     pub(super) last_stage: Stage,
     /// When this node was last back from so long an outage that the standby may have taken over.
     pub(super) woke_at: Option<Duration>,
-    /// When the service may last have sold here, and its seniority then.
+    /// When the service last ran well here, and its seniority then.
     pub(super) last_run: Option<(Duration, Duration)>,
     /// Until it has been carried out.
     pub(super) order: Option<Order>,
