@@ -1,5 +1,6 @@
 //! Both nodes are stopped and backed up. That is no restore, and a restore is still found out.
 
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -104,6 +105,59 @@ fn a_cold_backup_that_is_of_files_without_birth_times_costs_nothing_either() {
     pair.a.start();
     pair.assert_level(&record);
     assert_healthy(&pair);
+}
+
+/// T232.
+#[test]
+fn a_start_that_is_refused_leaves_the_proof_of_a_clean_stop() {
+    let pair = depot().size_bytes(64 * MIB).config("peer_search = '100ms'").start();
+    let (record, dir) = (Record::written(&pair.b, 0..10), &pair.b.settings.dir);
+    stop_both(&pair);
+    tool("chmod", &["-R", "go-rwx", text(dir)]);
+    // As a disk that reads wrongly for a while does, this leaves the files their times.
+    let invert_checkpoints = || {
+        for path in ["data/checkpoint-a", "data/checkpoint-b"].map(|name| dir.join(name)) {
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
+            let written = file.metadata().unwrap().modified().unwrap();
+            let inverse = Vec::from_iter(std::fs::read(&path).unwrap().iter().map(|byte| !byte));
+            file.write_all_at(&inverse, 0).unwrap();
+            file.set_modified(written).unwrap();
+        }
+    };
+    invert_checkpoints();
+    assert_eq!(pair.b.try_start().expect_err("it has no checkpoint").code(), Some(1));
+    invert_checkpoints();
+    pair.b.start();
+    pair.b.wait_for("separated");
+    assert!(!pair.b.run("health", &[]).stdout.contains("OLD_DISK"), "it passes for a backup");
+    assert!(!dir.join("stopped").exists() && !dir.join("data/stopped").exists());
+    record.assert_on(&pair.b);
+}
+
+/// T233. A backup from 0.2.0 has no `stopped` to put over the new one.
+#[test]
+fn a_restore_right_after_a_stop_is_found_out_where_times_are_whole_seconds() {
+    wait_for_turn();
+    let disk = Mount::without_birth_times();
+    let pair = depot().size_bytes(64 * MIB).config("peer_search = '100ms'").init();
+    let (dir, backup) = (&pair.b.settings.dir, pair.scratch().join("backup"));
+    tool("mv", &[text(dir), text(&disk.join("b"))]);
+    std::os::unix::fs::symlink(disk.join("b"), dir).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    let mut record = Record::written(&pair.b, 0..1);
+    stop_both(&pair);
+    copy_dir(dir, &backup);
+    let in_second = std::time::UNIX_EPOCH.elapsed().unwrap().subsec_millis();
+    std::thread::sleep(Duration::from_millis((2020 - in_second).into()));
+    pair.b.start();
+    record.write(&pair.b, 0..1);
+    pair.b.stop();
+    let restore = "cd $0; for it in memo memo-stamp data/*; do \
+                   [ $it = data/stopped ] || cmp -s $it $1/$it || dd if=$it of=$1/$it bs=1M conv=notrunc; done";
+    tool("sh", &["-ec", restore, text(&backup), text(dir)]);
+    pair.b.start();
+    assert_critical(&pair.b, "OLD_DISK");
 }
 
 /// K30.

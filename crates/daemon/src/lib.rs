@@ -39,6 +39,7 @@ mod reserve;
 mod resync_rate;
 mod scrub;
 mod service;
+mod stopped_store;
 mod token;
 mod unsharing;
 mod waiter;
@@ -76,6 +77,7 @@ use self::memo::MemoWriter;
 pub use self::observers::News;
 use self::opener::Opener;
 use self::reserve::SharedReserve;
+use self::stopped_store::StoppedStore;
 
 pub fn serve(directory: &Directory) -> Result<()> {
     twinvol_host::log::flush_on_panic();
@@ -197,11 +199,18 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
 /// A disk that hangs must not hold up the end.
 fn note_stop(directory: Directory, scrub: ScrubProgress, apart: &Apart) {
-    let (done, is_done) = mpsc::channel();
+    let (sleeps, until_done) = mpsc::channel();
     let _not_awaited = apart.spawn("stop", move || {
-        done.send((directory.note_stop(), directory.set_scrub_progress(&scrub)))
+        let sleep = |time| {
+            let _unless_given_up = sleeps.send(time);
+            std::thread::sleep(time);
+        };
+        (directory.note_stop(sleep), directory.set_scrub_progress(&scrub))
     });
-    let _or_the_times_decide = is_done.recv_timeout(Duration::from_secs(1));
+    let patience = Duration::from_secs(1);
+    let _or_the_times_decide = until_done
+        .recv_timeout(patience)
+        .and_then(|sleep| until_done.recv_timeout(sleep + patience));
 }
 
 fn open_store(directory: &Directory, settings: &Settings, lock: &Lock) -> Result<Files> {
@@ -248,10 +257,11 @@ fn recover(
             Some(conversion::convert(older, &mut files, &config, show).with_context(failed)?);
     }
     // Only now, so that a conversion which does not finish leaves the proof of a clean stop.
-    directory.forget_stop()?;
+    let mut store = StoppedStore::new(&mut files, directory);
     let entropy = Box::new(keys::random_number);
-    let mut node = Node::open_converted(&mut files, converted, config.clone(), memo, entropy)
+    let mut node = Node::open_converted(&mut store, converted, config.clone(), memo, entropy)
         .with_context(failed)?;
+    store.forget_stop()?;
     directory.check_identity(settings, node.identity())?;
     directory.note_mount();
     directory.keep_ballast();

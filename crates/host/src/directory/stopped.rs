@@ -14,6 +14,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use rustix::fs::OFlags;
@@ -22,17 +23,40 @@ use super::memo::{self, MemoFile};
 use super::{Directory, STOPPED, sync_directory};
 use crate::disk::{Files, birth, handle};
 
+/// A second, and what the clock that dates files may lag.
+const TICK: Duration = Duration::from_millis(1050);
+
 impl Directory {
     /// Follows the node's last write. If it fails, or a power loss undoes it, the files' times decide.
-    pub fn note_stop(&self) -> Option<()> {
+    pub fn note_stop(&self, sleep: impl FnOnce(Duration)) -> Option<()> {
         // Before the verdict, so that no change can fall between the two.
         let contents = self.describe_contents()?;
+        sleep(self.time_until_writes_show());
         let mut files = Files::open(&self.data(), false).ok()?;
         self.check_times(&mut files, false);
         let home = files.home().filter(|_| !MemoFile::may_be_backup(&self.memo()))?;
         let create = |path| OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
         let [note, _] = self.stop_files().map(create);
         write!(note.ok()?, "{home}\n{}{contents}", self.describe_births()?).ok()
+    }
+
+    /// Where times are whole seconds, a write in the same second as the last leaves a file its time.
+    fn time_until_writes_show(&self) -> Duration {
+        let rest = |path: PathBuf| {
+            let written =
+                path.metadata().ok().filter(|it| it.mtime_nsec() == 0)?.modified().ok()?;
+            written
+                .checked_add(TICK)?
+                .duration_since(SystemTime::now())
+                .ok()
+                .filter(|&it| it <= TICK)
+        };
+        self.store_files()
+            .into_iter()
+            .chain([self.memo()])
+            .filter_map(rest)
+            .max()
+            .unwrap_or_default()
     }
 
     /// What the store's files were taken for at the last stop, if nothing has been written since.
