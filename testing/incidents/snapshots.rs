@@ -192,8 +192,12 @@ fn a_cut_off_standbys_snapshot_is_no_backup_and_its_name_means_the_sellers_only_
         assert_holds(node, "tue~a", &record);
         assert_holds_at("inspect_uri", node, "tue~b", &old);
         // T261.
-        let backup = format!("nbdcopy '{}' null:", field(node, "tue~b", "uri"));
-        assert!(!shell(&pair, node, &backup).succeeded(), "it passes for a backup");
+        let uri = field(node, "tue~b", "uri");
+        let refusal = shell(&pair, node, &format!("nbdcopy '{uri}' null:")).refused();
+        assert_mentions(&refusal, "server policy prevents");
+        // Unlike nbdcopy, QEMU prints the server's words.
+        let refusal = shell(&pair, node, &format!("qemu-img info '{uri}'")).refused();
+        assert_mentions(&refusal, "this snapshot is no backup");
         shell(&pair, node, "tv export --snapshot tue tue.img --overwrite").ok();
         record.assert_in_image(&pair.scratch().join("tue.img"));
         let refusal = shell(&pair, node, "tv promote tue --yes").refused();
