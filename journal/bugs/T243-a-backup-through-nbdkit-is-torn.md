@@ -1,6 +1,6 @@
 # T243: A backup through nbdkit is torn
 
-Status: fixed
+Status: open in part
 Found by: an independent test of the operator's tools.
 
 ## How it showed
@@ -17,7 +17,7 @@ Their relay knew nothing of NBD.
 
 ## Fix
 
-A disconnect by a process called `nbdkit` counts as a hang-up, as in [T202](T202-a-backup-through-a-relay-is-torn.md). To treat every client so would fail any program that reads one part of `NAME@now`, disconnects, and reads another. So a relay of this kind whose process the node cannot see is left of K35.
+A disconnect by a process called `nbdkit` counts as a hang-up, as in [T202](T202-a-backup-through-a-relay-is-torn.md). To treat every client so would fail any program that reads one part of `NAME@now`, disconnects, and reads another. So a relay of this kind whose process the node cannot see is left of K35. A filter that reads a header first still tears a backup, which is open as [T246](T246-a-backup-through-an-nbdkit-filter-is-torn.md).
 
 ## Test
 
@@ -25,4 +25,4 @@ A disconnect by a process called `nbdkit` counts as a hang-up, as in [T202](T202
 
 ## Cost
 
-For an hour, each backup through that nbdkit must begin where the last began.
+For an hour, each backup through that nbdkit must begin where the last began. That is open as [T249](T249-a-read-through-nbdkit-fails-the-next-backup.md).

@@ -512,6 +512,42 @@ fn a_backup_that_reconnects_through_nbdkit_gets_no_later_moment() {
     );
 }
 
+/// Runs `script` with `$uri` at an nbdkit that relays `depot@now`. `peek` reads a sector on a new connection.
+fn through_nbdkit(pair: &Pair, plugin: &str, script: &str) -> Output {
+    let peek = r#"peek() { /usr/bin/python3 -m nbd -u "$uri" -c "print(h.pread(512, $1)[0])"; }"#;
+    let now = pair.a.settings.nbd.export("depot@now");
+    on(pair, &pair.a, &format!("nbdkit -r -U- {plugin} 'uri={now}' --run '{peek}; {script}'"))
+}
+
+/// Open bug T246.
+#[test]
+#[should_panic = "it has read a later moment"]
+fn a_backup_through_nbdkits_partition_filter_gets_no_later_moment() {
+    let pair = depot().config("access = 'shared'").start();
+    // One partition, of 8 sectors from sector 8.
+    let mut table = [0; 512];
+    (table[450], table[454], table[458], table[510], table[511]) = (0x83, 8, 8, 0x55, 0xaa);
+    pair.a.client().write(0, &table).unwrap();
+    let sale = format!(r#"qemu-io -f raw -c "write -q -P 2 4k 4k" "{}""#, pair.a.uri());
+    let script = format!("peek 0 && {sale} && (peek 512 || true)");
+    let seen = through_nbdkit(&pair, "--filter=partition nbd partition=1", &script).ok();
+    assert_ne!(seen.trim(), "0\n2", "it has read a later moment");
+}
+
+/// Open bug T249.
+#[test]
+#[should_panic = "a new backup has failed"]
+fn a_finished_read_through_nbdkit_fails_no_later_backup() {
+    let pair = depot().start();
+    // nbdkit disconnects after its client has gone, so wait until the node has noted that.
+    let script = r#"peek 1024 || exit
+        timeout 60 sh -c "until grep -qs until_unix a/open-backups; do sleep 0.05; done"
+        LC_ALL=C nbdcopy "$uri" null: 2>&1"#;
+    let copy = through_nbdkit(&pair, "nbd", script);
+    assert!(!copy.stdout.contains("Input/output error"), "a new backup has failed: {copy:?}");
+    copy.ok();
+}
+
 /// T244.
 #[test]
 fn readers_that_hang_up_push_out_no_note_of_a_broken_backup() {

@@ -282,6 +282,32 @@ fn a_fenced_workers_parent_and_siblings_are_fenced_too() {
     assert_eq!(answers, ["refused", "refused", "refused", "let in"]);
 }
 
+/// Open bug T248. Each nbdkit has been adopted by the time its launcher has ended.
+#[test]
+#[should_panic = "it has inherited a fence"]
+fn a_new_nbdkit_inherits_no_fence_from_another() {
+    let script = "
+import atexit, nbd, os, subprocess, sys
+uri, twinvol, directory = sys.argv[1:]
+def relay(name):
+    line = ['nbdkit', '-U', name, '-P', name + '.pid', 'nbd', 'uri=' + uri]
+    subprocess.run(line, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    atexit.register(lambda: os.kill(int(open(name + '.pid').read()), 9))
+    client = nbd.NBD(); client.connect_unix(name); client.pwrite(b'sale', 0)
+    return client
+first = relay('old')
+subprocess.run([twinvol, 'hold', directory, '--release', '--yes'], check=True, stdout=2)
+try: relay('new')
+except nbd.Error: print('refused')";
+    let pair = exclusive().start();
+    let mut python = pair.a.command("/usr/bin/python3");
+    python.args(["-c", script, &pair.a.uri().to_string(), BINARY, text(&pair.a.settings.dir)]);
+    if run(python.current_dir(pair.scratch())).ok().contains("refused") {
+        twinvol_rig::wait_until("the log says why", || pair.a.log().contains("client is fenced"));
+        panic!("it has inherited a fence");
+    }
+}
+
 /// Open bug K21.
 #[test]
 #[should_panic = "gave Some(0), not 1"]
