@@ -374,6 +374,32 @@ fn no_length_of_a_guests_pause_lets_its_write_land_on_an_acknowledged_one() {
     }
 }
 
+/// T189. The guest wakes, and answers its host's ping before it reads its client's socket.
+#[test]
+#[should_panic = "it lands on the newer one"]
+fn a_write_that_a_guest_reads_after_its_hosts_ping_lands_on_no_newer_one() {
+    let mut setup = Setup::new(15, Layout::dense(32));
+    setup.config.patience = millis(700);
+    let mut pair = Pair::level_with(setup);
+    pair.break_disk(B);
+    pair.write(B, 1);
+    pair.run_for(millis(3000));
+    let older = pair.begin_write(B, 3);
+    let unread = pair.leave_unread(B, older);
+    pair.pause(B, true);
+    pair.run_for(millis(50));
+    let newer = pair.begin_write(A, 3);
+    pair.run_for(millis(50));
+    pair.pause(B, false);
+    pair.run_for(millis(20));
+    let acknowledged = pair.take_outcome(newer);
+    pair.read_at_last(B, unread);
+    _ = pair.wait_for(older);
+    if let Some(newer) = acknowledged {
+        assert_eq!(pair.read(A, 3), newer.unwrap()[0], "it lands on the newer one");
+    }
+}
+
 /// As in any append, the second write has one old block and one new.
 #[test]
 fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
