@@ -32,7 +32,7 @@ It was undone, since 7 of the first 720 tests of the simulator failed. In three,
 during a comparison, and in one the first lone write took a second sync. Two are of a `resolve` beside a full disk.
 Their causes were not looked for, and no random schedule was run. So this is no limit of two nodes: withholding fewer kinds of commit may work.
 
-Seed 19000410000316 shows this bug too.
+Seeds 19000410000316 and 420001496 `--lasting` show this bug too.
 
 ## Cost
 

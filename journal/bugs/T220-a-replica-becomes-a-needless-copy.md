@@ -9,7 +9,7 @@ A link is reset during a resync, which leaves the follower with a replica. Both 
 
 ## Cause
 
-Not established, and no fix was tried. The run's nodes remember only 8 generations, and its story still has that setting.
+Not established, and no fix was tried. The run's nodes remember only 8 generations, and its story passes with the default, so the leader has probably forgotten the generations of the replica's writes.
 
 ## Why the checks missed it
 
