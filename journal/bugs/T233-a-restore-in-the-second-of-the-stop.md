@@ -1,6 +1,6 @@
 # T233: A restore in the same second as a clean stop serves old data
 
-Status: fixed
+Status: open in part
 Found by: an independent test of [T143's fix](T143-an-old-backup-without-birth-times.md).
 
 ## How it showed
@@ -15,7 +15,7 @@ of them. Nor did that backup have a `stopped` to put over the new one. The proof
 
 ## Fix
 
-If a file's time is a whole second, the stop lets that second pass before it writes its proof. Any later write then shows.
+If a file's time is a whole second, the stop lets that second pass before it writes its proof. Any later write that does not set the time back then shows.
 A daemon that is killed meanwhile leaves no proof.
 
 ## What else was weighed
@@ -31,3 +31,12 @@ start to the restore within one second. Earlier tests there waited a second befo
 ## Cost
 
 On such a file system the daemon ends up to 1.05 s later.
+
+## What is left
+
+An independent test of the fix found two things. Both need whole seconds and a race, and neither has a test.
+
+- A backup that is taken in the second of the stop, and restored with its times, still serves old data. 0.2.0 does so too.
+- A `chmod` during the stop's wait now counts as a restore. The fix stays, since serving old data was worse.
+
+To put the memo's last sequence number into the proof should end both, and the wait. That changes a format, and was not tried.
