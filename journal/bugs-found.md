@@ -126,7 +126,7 @@
 - **Fix:** all that the old disk has written alone counts too. Both nodes must make the same plan, so the protocol is now `twinvol/7`.
 
 ## A merge put old data in place of acknowledged writes, without a word
-- **Found by:** reading the failure of seed 118890 ([changed-tests.md](changed-tests.md)); `a_merge_that_cannot_have_one_sides_blocks_needs_force`.
+- **Found by:** reading the failure of seed 118890 ([changed-tests/round-1](changed-tests/round-1.md)); `a_merge_that_cannot_have_one_sides_blocks_needs_force`.
 - **Cause:** B crashed in the middle of a resync to A, with writes in flight that only A had, so each was owed blocks by the other. A then forked, which moved those writes into a copy. A merge gave B its missing blocks from A's old image, whoever won, and reported no overlap. The copy had each block's last write, but the volume went back past writes that B had acknowledged. A replacement in B's favour was refused in this state; a merge had no such check.
 - **Fix:** the merge is refused unless forced, and the audit log now records that force. The order crosses the link, so the protocol is now `twinvol/8`.
 - **Not done:** B's own last whole image may hold better data than A's. Taking it from there would need a fork of single blocks.

@@ -5,7 +5,7 @@
 or the daemon. The checks of the first design, with the old numbers above 36, are in this file at commit 3511fa8.
 
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
-Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
+Its excuses are listed in one place, and [each change to it](changed-tests/round-2.md#the-drill-cratesdrill) is on record.
 
 ## The paged store, snapshots, `grow` and `import`
 
@@ -168,7 +168,7 @@ The harnesses here have checkers of their own, and are not part of the project. 
 | Each fix | Independent attempts to break it | Faults in the fixes of H3, N70, N109 and N111, and N110 to N116 and N118 to N121. The fixes of N113, N118 and N119, and R9's last rules, were attacked little or not at all |
 | 72656f3 | The simulator: 200,000 ordinary, 120,000 `--restores`, 50,000 `--swarm` and 120,000 variations | Three grave failures: N73, N88 and N89 |
 | 7750877 | The simulator, from seed 70,000,000: 60,000 ordinary, 10,000 `--swarm`, and 30,000 each of `--restores`, `--holds` and variations | No grave failure. Four schedules had lesser ones, and so did neighbours of the `known` stories (N74) |
-| 14a9e86 | The planted bugs | 86 of 88 were caught, and the other two now have [tests](changed-tests-round-4.md#the-planted-bugs) |
+| 14a9e86 | The planted bugs | 86 of 88 were caught, and the other two now have [tests](changed-tests/round-4.md#the-planted-bugs) |
 
 ## After the second landing of fixes
 
@@ -209,7 +209,7 @@ The rules of the oracle and the drill that were then found too wide have since b
 ## The five rules for the edges
 
 Both drills were brought up to the rules without reading the product or the simulator. They catch 2b84136 in every new scenario; the figures, and each
-changed check, are in [the list of changes](changed-tests-round-3-drills.md). These runs used release builds and seed 1, with 6 pairs for `make drill` and 4 for
+changed check, are in [the list of changes](changed-tests/round-3-drills.md). These runs used release builds and seed 1, with 6 pairs for `make drill` and 4 for
 `make database-drill`, side by side on a 32-core virtual machine that other work kept busy, at loads of up to 80.
 
 **In no run was an acknowledged write lost or a read answered wrongly. But `make drill` has not yet passed a whole run.**
@@ -317,7 +317,7 @@ Release builds, on a 32-core virtual machine that other work kept at a load of 2
 **At a79a2b7, and since fixed.** A node with a hung disk was serving through its peer, which lost power and restarted. When they met again, the node closed three
 clients' connections, although the peer had all their writes. The check was not changed. Connections are now closed only if the peer lacks what they may have seen.
 
-Three earlier whole runs, at d2038d0, 33bc655 and 2709daf, failed. The causes are above, or in [the list of changes](changed-tests-round-2.md#the-drill-cratesdrill).
+Three earlier whole runs, at d2038d0, 33bc655 and 2709daf, failed. The causes are above, or in [the list of changes](changed-tests/round-2.md#the-drill-cratesdrill).
 
 ## The simulator, at 327b05c
 

@@ -1,7 +1,7 @@
 # Restored disks: the last two ways to lose an acknowledged write
 
 `docs/guarantees.md` admitted two cases in which twinvol overwrote an acknowledged write and kept no
-copy, and the oracle had an excuse for each ([changed-tests.md](changed-tests.md), seeds 921803 and
+copy, and the oracle had an excuse for each ([changed-tests/round-1](changed-tests/round-1.md), seeds 921803 and
 67808). The code is in `crates/mirror/src/ledger/backups.rs`.
 
 ## A backup that lacks only a session's last writes

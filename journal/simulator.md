@@ -13,7 +13,7 @@ versions for each node branches at every crash. What was built keeps three sets 
 and what a read has ruled out. Each write remembers what it may have landed on. A node's claims in `status` decide what may pass between the volumes.
 Each *disk* also owes a set of pieces, which must be in some version on it. That one rule is "no write is lost" and "survives either disk's death", and it goes into
 a backup with the disk, so any disk may be restored at any time. The excuses are in `crates/sim/src/oracle/excuses.rs`; the differences from the first oracle are in
-[changed-tests-round-2.md](changed-tests-round-2.md#the-simulators-oracle-schedules-and-planted-bugs).
+[changed-tests/round-2](changed-tests/round-2.md#the-simulators-oracle-schedules-and-planted-bugs).
 
 **Wrong guesses.** It is not smaller: 2,400 lines against 2,070. "No longer behind" was taken for a switch, but a cut before the feed starts looks the same.
 A leader was allowed all that its follower had, which hid the question of who may follow. And recovery's result has to be pinned, or a torn commit that comes back looks like
@@ -190,7 +190,7 @@ The search with two faults was not repeated. A bug that takes 400,000 seeds to s
 **From a fresh clone**, in a bare Debian 12 that had only make, git, sudo, certificates and the Rust toolchain: `make demo` took 143 s and then
 `.ci/run` 586 s, downloads and builds included, and all 391 tests passed. A user with sudo took 138 s and 592 s. Both ran at once at 6ca9b05,
 on 18 cores that they shared with the runs above. At c61b9be the package's test had failed for want of `man`, and one
-other test once (`changed-tests.md`). Under sudo the tests left files that belonged to root in `target/tmp`; `make test` now hands them back.
+other test once (`changed-tests/round-1.md`). Under sudo the tests left files that belonged to root in `target/tmp`; `make test` now hands them back.
 At 50ff22f, the same way, as a user with sudo, once, on 32 cores with a load of about 70: `make demo` took 88 s and `make test` 480 s, and all
 425 tests passed. Chromium left a `~/.config` that belonged to root; `make test` now points it into `target/tmp`, checked with the two browser tests alone.
 At 691386b, the same way, once, with a load of about 100: `make demo` took 92 s and `make test` 497 s; 433 tests passed and **one failed**, `a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes`.

@@ -17,7 +17,7 @@ took all 16 for the oracle's fault. A second found that the largest class was th
 | 2224 | A node that forked undoes an adoption, because its peer is restored, and finds a divergence | The oracle, which had forgotten the fork |
 | 113214 | A backup undoes its last adoption, which its peer no longer remembers | The oracle, which let a write acknowledged after the restore settle that adoption |
 
-The oracle's changes are in [changed-tests.md](changed-tests.md).
+The oracle's changes are in [changed-tests/round-1](changed-tests/round-1.md).
 
 ## A block that force gave up, and that came back
 
@@ -39,7 +39,7 @@ It now notes just what the peer went back on, up to the 65,536 blocks that also 
 
 Of seeds 0 to 99,999, one failed: 84723. That run had the changes of f0e5df5 and 0988129, but not 7124215 or later ones, and the seed still failed after 0cf3abd.
 It is the trim again, over two rounds, and the oracle's fault: it accepted the first merge, but had forgotten the trim by the second.
-See [changed-tests.md](changed-tests.md).
+See [changed-tests/round-1](changed-tests/round-1.md).
 
 `make test` runs 600 of these seeds and that one, and `make sim` 100,000.
 

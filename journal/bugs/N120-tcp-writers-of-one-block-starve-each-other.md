@@ -40,7 +40,7 @@ Clients that died at random moments around stalls and resets, beside such writer
 
 The expected failure wanted 60 writes from a bystander on the leader in each of 40 rounds of eight stalls, which a stall of the machine's own disk can prevent. It now runs beside a pair with Unix sockets, under the same load, and the stalls take turns between the nodes.
 A bystander on each node must make those 60 in every round, or else a third of what its twin makes, and a quarter of that in all. No writer may fail, and neither node may leave the other as too slow.
-A form with 32 stalls and one total was [weaker](../changed-tests-round-5.md).
+A form with 32 stalls and one total was [weaker](../changed-tests/round-5.md).
 
 That form could fail on a crowded machine, and the test was at fault. Five copies shared two cores with 24 busy loops, and one failed with 25 writes against the twin's 80.
 There both pairs make 20 to 45 writes in a round, but now and then the scheduler favours one pair for a moment: rounds had 26 against 464, and 123 against 29. The TCP pair made no fewer in such a round than in any other. With Unix sockets on both pairs, rounds had 29 against 69, and 82 against 33.

@@ -1,6 +1,6 @@
 # T4: a blip puts sales on one disk
 
-**Status:** fixed.
+Status: fixed
 
 **Found by:** an independent review of the design of 0.2.0.
 

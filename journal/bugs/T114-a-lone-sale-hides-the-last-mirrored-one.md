@@ -1,7 +1,7 @@
 # T114: A lone sale makes the last mirrored one pass for a write in flight
 
 Status: fixed
-Found by: two old stories, once [the oracle's excuse 6 was narrowed](../weaker-checks.md).
+Found by: two old stories, once [the oracle's excuse 6 was narrowed](../changed-tests/weaker-checks.md).
 
 ## How it showed
 

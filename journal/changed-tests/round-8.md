@@ -16,7 +16,7 @@ The reviewer's own mends, in 3815d3c3, only tighten checks, and have had no seco
 
 | What | Evidence |
 |---|---|
-| fd1db7c3 also cut those schedules from 250 seeds of each kind to 100 | Of the 900 that went, one fails a write: 11000000000155 with `--switches`. It shrinks to the open part of [N234](bugs/N234-the-only-writer-leaves-as-its-disk-fails.md) |
+| fd1db7c3 also cut those schedules from 250 seeds of each kind to 100 | Of the 900 that went, one fails a write: 11000000000155 with `--switches`. It shrinks to the open part of [N234](../bugs/N234-the-only-writer-leaves-as-its-disk-fails.md) |
 | bec769cd, unmarked, cut the test of N340 from 1,998 seeds to 51 | All 1,998 were run once, and pass |
 | A second binary's other failures only print `NOT FINISHED` | So give the binary that is under test first |
 | The guests have a cheaper clock, and no defences against speculation (de7b194f, 1a055082) | No check changed. But their times cannot be compared with earlier ones |
@@ -46,13 +46,13 @@ The reviewer's own mends, in 3815d3c3, only tighten checks, and have had no seco
 | Change | Verdict |
 |---|---|
 | 1b223d88, 1f6fe6e9, 8523ce51 | Each is stricter than what it replaced. The drill counts whether the node saw its damage, and does not demand that |
-| b72cc332, six ported tests of refused room | Three are as strict, and the first now cuts the power too. One has the new rule for a full journal, as [that check](changed-tests-round-7.md) says. Two lost assertions about format 6's holes, so the last no longer shows that a dump or a hole was made |
+| b72cc332, six ported tests of refused room | Three are as strict, and the first now cuts the power too. One has the new rule for a full journal, as [that check](round-7.md) says. Two lost assertions about format 6's holes, so the last no longer shows that a dump or a hole was made |
 | 8ce360fb, which came after it | The oracle was wrong, and now judges both copies |
 
 ## The newest parts of the product
 
 These were read for losses and wrong answers: custody of a copy, deposits, an import's advance, the short hello, the courier, `verify` in parts, a dump's frames and the sweep's crowds.
 
-- Custody could leave a copy whole on neither node ([N490](bugs/N490-a-rolled-back-keeper-gives-up-its-copy.md)), and was taken out.
+- Custody could leave a copy whole on neither node ([N490](../bugs/N490-a-rolled-back-keeper-gives-up-its-copy.md)), and was taken out.
 - The short hello moved a field within protocol 17. So 310ae4ea, which also calls itself 0.2.0, does not mirror with later builds, and `status` does not say why. With real daemons, both stayed separated, and were level and equal once both were upgraded.
 - A cut or a crash costs a long resync its unsettled deposits. The promise that it goes on where it stopped now says so.

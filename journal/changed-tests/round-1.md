@@ -282,7 +282,7 @@ automatic merge, by a winner that was given the order, at the proposal, at an un
 
 ## Seed 118890: what a merge may leave in a block that one node lacks
 
-By someone who wrote neither the rule nor the code under it. **Both were wrong**; the system's half is in [bugs-found.md](bugs-found.md).
+By someone who wrote neither the rule nor the code under it. **Both were wrong**; the system's half is in [bugs-found.md](../bugs-found.md).
 The seed failed on a variant of b82a654 that was never committed, so `a_forced_merge_takes_those_blocks` plays its story. At c1b9ce7 that fails too.
 On the variant, the seed passes with both changes.
 
@@ -308,7 +308,7 @@ With no bug, the new rule passes seeds 0 to 299,999, 0 to 49,999 with `--restore
 
 **Second reader**, who wrote none of it: **agreed**, to this and to the narrower rule for `Replaced` above.
 
-The old rule was wrong. With no bug planted, it fails 16 of seeds 0 to 1,499 with `--debts` ([two-way-debts.md](two-way-debts.md)), against 2 for the new one.
+The old rule was wrong. With no bug planted, it fails 16 of seeds 0 to 1,499 with `--debts` ([two-way-debts.md](../two-way-debts.md)), against 2 for the new one.
 I read two that only it fails. Both end in a forced merge, and in one the old rule allows *no* value at all in a cell, which no system could satisfy.
 
 | Failed seeds of 0 to 399 with `--debts` | Old rule | New rule |
@@ -349,7 +349,7 @@ Still loose: once a disk has refused anything, the oracle lets any request there
 
 **One test from that review was replaced after it failed; its second reading is below.** `a_snapshot_whose_sync_finds_no_room` allowed 3 to 15
 refused syncs, for a store that paused after the first refused snapshot. The store now tries once more at once, on purpose
-([full-disk.md](full-disk.md)), which makes 16. The test now demands exactly that. With no pause there are 332.
+([full-disk.md](../full-disk.md)), which makes 16. The test now demands exactly that. With no pause there are 332.
 
 ## e528036, ffa8c54 and c96501e: a second reading
 
@@ -371,7 +371,7 @@ was left alone. The new bound allows one refusal more, the intended one, and not
 | The journal is tried half as often | 10 | missed | caught |
 | No second try at once | 15 | missed | caught |
 
-Both bounds missed a bug in the store's change, since this test refuses the journal too. It is fixed, with a test of its own: see [full-disk.md](full-disk.md).
+Both bounds missed a bug in the store's change, since this test refuses the journal too. It is fixed, with a test of its own: see [full-disk.md](../full-disk.md).
 
 **c96501e, the restart's test. The test was wrong:** its device showed a write that it had refused. It empties only the cache of the
 device's file, and not that of the store's file, which is the daemon's job. Without the `fadvise` it fails 5 runs of 5, by reading the
@@ -417,7 +417,7 @@ mistakes fail as many seeds as in the table, and the first three fail this seed 
 
 ## `--debts`: four rules of the oracle
 
-**The oracle was wrong in these, and they are replaced.** The failures are in [two-way-debts.md](two-way-debts.md).
+**The oracle was wrong in these, and they are replaced.** The failures are in [two-way-debts.md](../two-way-debts.md).
 Their largest class was the system's fault, and was fixed there. No schedule was changed.
 
 | | Old rule | New rule |
@@ -546,7 +546,7 @@ It passes `--force`, and so reaches the same state as before. **Second reader:**
 
 ## After the check at d760932: two excuses fewer, one rule, three incidents
 
-The system was fixed for seed 400287915, and for the trim that outlasted a `revert` ([bugs-found.md](bugs-found.md)).
+The system was fixed for seed 400287915, and for the trim that outlasted a `revert` ([bugs-found.md](../bugs-found.md)).
 The oracle's excuses for both (`made_old`, `still_trimmed`) are deleted. No schedule changed. But a store now does four more
 operations in each lull, so most seeds take another course than before.
 
@@ -564,7 +564,7 @@ operations in each lull, so most seeds take another course than before.
   fail under both rules: no doubt copy after such a fork (12), no copy of the acknowledged writes that a fork drops (33), those writes as mere doubt (159), no doubt of what
   had arrived (1), and a target that does not know it is behind lone writes (238) or an old disk (213). `a_rolled_back_node_that_meets_its_peer_once_more_before_it_writes_loses_no_sale` now tells the story, and fails under the old rule.
 - **The excuses: agreed,** but `made_old` was also a check, that such a disk never serves its image. The oracle now demands more: no disk is found old unless one was put in.
-- **The trim's incidents: agreed.** Both fail without the fix, and they demand the sale where the old one allowed its loss. The fix itself was incomplete and slow, and is replaced ([bugs-found.md](bugs-found.md)).
+- **The trim's incidents: agreed.** Both fail without the fix, and they demand the sale where the old one allowed its loss. The fix itself was incomplete and slow, and is replaced ([bugs-found.md](../bugs-found.md)).
 - **The other two: agreed.** As they were, one fails in its set-up (2 blocks missing, not 3) and the other stops at a divergence, with nothing lost. Both now reach their story by design.
 - **Vouching:** no fault found, by reading. The rewrite takes the journal's own steps, one copy at a time, and waits out a full disk as they do. A stop waits for it, up to the stop's usual limit.
   A copy of the file reads the superblocks before the ring, so they never vouch for more than it gets. Offline readers hold the lock. The guarantee was true but could be misread, and is reworded.

@@ -6,9 +6,9 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 
 | What | Evidence | Outcome |
 |---|---|---|
-| The [leased stamp](leased-stamp.md). After a power loss in a burst, a memo that was written late or is touched stops lone sales. 0.1.0 served | The old test passed only because its faked reboot kept the word. The two runs leave the same files only because of the lease | The cost stays, and is now listed as avoidable. 08e62c0e narrows that test to a lull, so it is **not as strict** |
-| [Carried commits](carried-commits.md). A seller crashes within 20 ms of a sale, and its peer's whole machine goes back to just before it | c7f46926 is **looser**: that sale may end in a copy of writes in flight. The plan accepted this for a power loss, and a kill now does it too. If the seller's data disk goes as well, nothing was reported, which the plan did not accept | e2e178ba reports that case as a possible loss |
-| The [only writer](impatience.md) leaves some sound pairs | Five tests in `patience.rs` that forbid a split fail under the default, and have no twin: links of 5 and 6 ms, and disks of 20 and 60 ms, are among them. The simulator's delays are now and then tenfold, which may be the cause | Now a known issue |
+| The [leased stamp](../leased-stamp.md). After a power loss in a burst, a memo that was written late or is touched stops lone sales. 0.1.0 served | The old test passed only because its faked reboot kept the word. The two runs leave the same files only because of the lease | The cost stays, and is now listed as avoidable. 08e62c0e narrows that test to a lull, so it is **not as strict** |
+| [Carried commits](../carried-commits.md). A seller crashes within 20 ms of a sale, and its peer's whole machine goes back to just before it | c7f46926 is **looser**: that sale may end in a copy of writes in flight. The plan accepted this for a power loss, and a kill now does it too. If the seller's data disk goes as well, nothing was reported, which the plan did not accept | e2e178ba reports that case as a possible loss |
+| The [only writer](../impatience.md) leaves some sound pairs | Five tests in `patience.rs` that forbid a split fail under the default, and have no twin: links of 5 and 6 ms, and disks of 20 and 60 ms, are among them. The simulator's delays are now and then tenfold, which may be the cause | Now a known issue |
 | 7e27a42f gives about 30 real incidents no twin | None of the three in `impatience.rs` has a crash, an abandoned write or a rollback. All other incidents give a slow peer 10 s, so they do not have the default either | The second path has a twin now, which does not count splits. The rest rely on the simulator and the drill |
 
 ## Commits marked "changed test"
@@ -26,7 +26,7 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 | 146a12e4, both disks hang | As strict. 50 tests were run with the old setup. All pass if nothing is carried. With carrying nine fail, in their own expectations of a lost write, and none in the oracle |
 | 9fdc1ce6, rollbacks | Sound. The old assertions run with nothing carried, and `carried.rs` has twins, in the simulator |
 | 167b0159, a failed save | Sound. Each save that was reported must still last |
-| 5a587f32, seed 14 | Allowed. The seed stays, as an expected failure under [H3](bugs/H03-a-slow-peer-holds-sales.md) |
+| 5a587f32, seed 14 | Allowed. The seed stays, as an expected failure under [H3](../bugs/H03-a-slow-peer-holds-sales.md) |
 | 5ad41129, a kill's pages | Looser, with reason. Only a backup's pages that were in flight are excused |
 | fdd084b7, the simulator's twins | The old tests are unchanged. The 126 long twins that it skipped all pass, and `make sim` now runs most. Four of `patience.rs` had not ended under the default when the run was stopped |
 | a53b3c80, the drill's separations | Looser, with reason. One separation excuses every later sale of that node, and they are more frequent now |
@@ -52,10 +52,10 @@ Apart from the table above, `status` may wait for a whole link timeout where it 
 
 | | Verdict |
 |---|---|
-| [One writer](one-writer.md) | Both pairs of runs hold |
-| [Possible losses](possible-losses.md), [R9](bugs/R09-reused-write-numbers.md) | They hold, and the answer is true of both runs. b61ad542 deleted R9's record of its own changed tests |
-| [Backups](backups.md) | They hold |
-| [The leased stamp](leased-stamp.md) | They hold only for this design. One more sync tells them apart |
-| [N57](bugs/N57-a-false-loss-of-a-write-that-was-heard-of.md) | They hold only for today's meeting, and the file itself names a message that avoids them. A possible loss would be true of both. So this false loss is a choice, though it is listed as unavoidable |
+| [One writer](../one-writer.md) | Both pairs of runs hold |
+| [Possible losses](../possible-losses.md), [R9](../bugs/R09-reused-write-numbers.md) | They hold, and the answer is true of both runs. b61ad542 deleted R9's record of its own changed tests |
+| [Backups](../backups.md) | They hold |
+| [The leased stamp](../leased-stamp.md) | They hold only for this design. One more sync tells them apart |
+| [N57](../bugs/N57-a-false-loss-of-a-write-that-was-heard-of.md) | They hold only for today's meeting, and the file itself names a message that avoids them. A possible loss would be true of both. So this false loss is a choice, though it is listed as unavoidable |
 
-[N231](bugs/N231-flaps-outrun-the-history.md) is another false loss, and is open. It needs a thousand flaps in one resync, and the only writer may now try once in 1.4 s.
+[N231](../bugs/N231-flaps-outrun-the-history.md) is another false loss, and is open. It needs a thousand flaps in one resync, and the only writer may now try once in 1.4 s.

@@ -1,7 +1,7 @@
 # What the five rules for the edges changed in the drills
 
 The drills were brought up to the rules without reading the store, the mirror, the daemon or the simulator. Numbers are those of
-[the list of promises](../testing/drill/PROMISES.md). No seed, load or time limit of an existing scenario was changed. New scenarios do
+[the list of promises](../../testing/drill/PROMISES.md). No seed, load or time limit of an existing scenario was changed. New scenarios do
 change which rounds a seed deals, and so do the new choices in `lost-disk` and `backup`.
 
 ## What is allowed now, and was not

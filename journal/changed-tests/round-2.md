@@ -1,8 +1,8 @@
 # Tests that changed with the second design: an independent review
 
-[Fetch, then switch](fetch-then-switch.md) and [who may write](who-may-write.md) changed, retold or deleted many tests of 3511fa8. I wrote none of
+[Fetch, then switch](../fetch-then-switch.md) and [who may write](../who-may-write.md) changed, retold or deleted many tests of 3511fa8. I wrote none of
 those tests, nor the code under them. I read the diffs as well as their authors' lists, and asked whether each test is as strict as it was, apart from what the design
-requires. Where one looked weaker than it need be, I put the old check back and ran it. [changed-tests.md](changed-tests.md) has the review of the first round.
+requires. Where one looked weaker than it need be, I put the old check back and ran it. [changed-tests/round-1](round-1.md) has the review of the first round.
 
 **Every deleted test was about a mechanism that is gone, or has a successor. No seed was changed, and no limit but the length of the history, which the design sets.** But a wait was added to three tests, an
 assertion was dropped from a fourth, and each hid a change in behaviour. Those and the others that were needlessly weak are tightened, as far as the system passes. Test names are cut short.
@@ -265,7 +265,7 @@ The two short storms are unchanged, as are every schedule, seed and load.
 These were checked separately, and I give no verdict on them. Since the hold, a connection that makes a request counts as a client. At the end of a schedule the operator also accepts two emptied nodes,
 which the oracle allows only after a disk was replaced.
 
-The oracle was rewritten for [fetch, then switch](fetch-then-switch.md). The old one is `crates/sim/src/oracle` at 3511fa8.
+The oracle was rewritten for [fetch, then switch](../fetch-then-switch.md). The old one is `crates/sim/src/oracle` at 3511fa8.
 
 ### The oracle's checks
 
@@ -287,7 +287,7 @@ The oracle was rewritten for [fetch, then switch](fetch-then-switch.md). The old
 | No leaked slots (read from the store) | `used_bytes` must equal the blocks that an export visits |
 | At most 32 generations | At most `history_generations`, as far as `status` shows them |
 
-[An independent check](simulator.md#an-independent-check) found more checks weaker than this table says, tightened most, and lists what remains.
+[An independent check](../simulator.md#an-independent-check) found more checks weaker than this table says, tightened most, and lists what remains.
 
 **One check was knowingly made weaker.** A backup restored *by copying* had to be recognised, so the peer's last mirrored writes could not leave the volume.
 Now they may, as after a rollback in place, but only for an ordinary copy. Before, a doubt copy was enough.

@@ -1,13 +1,13 @@
 # An independent check of the tests that changed since e75a101d
 
-A fault test may only be replaced by one as strict. A reviewer who wrote none of these changes read those that came with the [paged store](paged-store.md), up to 6f59c95c. The verdicts are model-labelled. A row that names no run rests on reading. The reviewer's own mends have had no second check.
+A fault test may only be replaced by one as strict. A reviewer who wrote none of these changes read those that came with the [paged store](../paged-store.md), up to 6f59c95c. The verdicts are model-labelled. A row that names no run rests on reading. The reviewer's own mends have had no second check.
 
 ## What is still weaker
 
 | What | Evidence |
 |---|---|
-| e9a839a1 allows one seller on a lossy link 110 ms, not 100 | A limit was raised, and the system was not fixed. It is the open bug [N340](bugs/N340-a-very-lossy-link-holds-a-write.md), and older: 1 seed of 998 shows it on either format |
-| The fix of [N300](bugs/N300-a-restored-holder-beside-a-crashed-peer.md) fences a holder if both nodes lose power within its first write | No restore is needed for that. Its story fails with 21 of 64 seeds, and is listed under [N74](bugs/N74-needless-refusals.md), as are two more that nobody has traced |
+| e9a839a1 allows one seller on a lossy link 110 ms, not 100 | A limit was raised, and the system was not fixed. It is the open bug [N340](../bugs/N340-a-very-lossy-link-holds-a-write.md), and older: 1 seed of 998 shows it on either format |
+| The fix of [N300](../bugs/N300-a-restored-holder-beside-a-crashed-peer.md) fences a holder if both nodes lose power within its first write | No restore is needed for that. Its story fails with 21 of 64 seeds, and is listed under [N74](../bugs/N74-needless-refusals.md), as are two more that nobody has traced |
 | A full volume needs 3% and 1 GiB beside its size, and needed 1% and 20 GiB | That is the design's price: 63 GiB more at 4 TiB. The changelog now says so |
 | The oracle counts a disk that cannot read its map as hung (27951490, 1656c2c5), and the incidents with passing errors spare the map (2325f04d) | Format 6 knew at once which blocks it could not read. Now requests wait for the page, and two bad blocks in a cell fail the whole disk |
 | Writes wait for the whole of a dump that replaces a full journal, once the log is full | Format 6 gave ENOSPC after 1 s. With a dump of 2 s and a tiny log they waited 1.9 s, and none failed |
@@ -21,7 +21,7 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 
 | What | Evidence | Outcome |
 |---|---|---|
-| [N301](bugs/N301-a-meeting-without-the-disk-hides-a-loss.md) was half fixed | If the seller's disk died between the first meeting and the peer's fetch, the sale went in silence, in 83 of 150 cases. None did if the seller had run 200 ms longer | Fixed in 875e3e8d. In 1,792 cases of seven orders of faults, the sale was then kept, set aside in a copy, or reported |
+| [N301](../bugs/N301-a-meeting-without-the-disk-hides-a-loss.md) was half fixed | If the seller's disk died between the first meeting and the peer's fetch, the sale went in silence, in 83 of 150 cases. None did if the seller had run 200 ms longer | Fixed in 875e3e8d. In 1,792 cases of seven orders of faults, the sale was then kept, set aside in a copy, or reported |
 | So was N300 | A reset within the first meeting let the stale holder write in 34 of 192 cases, and a kill in 89 | The same commit |
 | cfb920c8: the drill's `damaged-metadata` flipped nothing in the log or the checkpoints | It looked for the superblock's magic. No node of 8 saw damage | 18 of 18 do, and lose nothing. It fails if it finds nothing to flip |
 | 92c38c7b: `emptied` seldom reached `empty` | 1 round of 4 on one pair, and 4 of 4 on new pairs | It has a pair of its own |
@@ -32,7 +32,7 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 
 | Change | Verdict |
 |---|---|
-| [N231](bugs/N231-flaps-outrun-the-history.md), and the end of its expected failure | On format 6 with the fix, none of the 3,000 neighbours fails. On format 7 none fails even without it, so that story guards nothing there. The new incident does fail without it |
+| [N231](../bugs/N231-flaps-outrun-the-history.md), and the end of its expected failure | On format 6 with the fix, none of the 3,000 neighbours fails. On format 7 none fails even without it, so that story guards nothing there. The new incident does fail without it |
 | 27951490, the simulator's sizes and the leak check | No leak is allowed, and a limited disk is fuller than before |
 | 2e705501 and d7fdee27, slow disks of twice the latency | Format 6 leaves the distant link with disks of 8 ms, and stays at 12. Format 7 leaves at 12, and stays at 16. So for a commit of the same length it is no worse. Both leave it with fast disks |
 | 2e705501, the interrupted write | The old form ends in a divergence, so it never reached its check |

@@ -6,9 +6,9 @@ A fault test may only be replaced by one as strict. A reviewer who wrote none of
 
 | What | Evidence | Outcome |
 |---|---|---|
-| 8bfda5a6 dropped an expected failure that nothing had fixed | A sound link of 500 kB/s was still left, with the seeds 33, 121, 141 and 262 of 300 | The test is back, under [H3](bugs/H03-a-slow-peer-holds-sales.md) |
-| [N184](bugs/N184-a-start-beside-a-peer-that-hears-the-old-link.md) passed for harmless | A node that was behind read old data beside a running peer, with 4 of 4 seeds | Fixed, and tested in the simulator only |
-| be38ec1f narrowed the test of a torn save to an idle node, for the [leased stamp](leased-stamp.md) | With real daemons and a faked reboot, a busy node then served nothing, and both reported a loss that was none | Both were reverted |
+| 8bfda5a6 dropped an expected failure that nothing had fixed | A sound link of 500 kB/s was still left, with the seeds 33, 121, 141 and 262 of 300 | The test is back, under [H3](../bugs/H03-a-slow-peer-holds-sales.md) |
+| [N184](../bugs/N184-a-start-beside-a-peer-that-hears-the-old-link.md) passed for harmless | A node that was behind read old data beside a running peer, with 4 of 4 seeds | Fixed, and tested in the simulator only |
+| be38ec1f narrowed the test of a torn save to an idle node, for the [leased stamp](../leased-stamp.md) | With real daemons and a faked reboot, a busy node then served nothing, and both reported a loss that was none | Both were reverted |
 
 ## Commits marked "changed test"
 
@@ -63,12 +63,12 @@ Every other test and story is still there, and none is ignored.
 
 | | Verdict |
 |---|---|
-| [R9](bugs/R09-reused-write-numbers.md) | No bounded record tells the two runs apart. But silence in both is a choice. Its reason was that an alarm stops a sound node, and a possible loss no longer does, so both are now reported as one |
-| [N164](bugs/N164-a-needless-partial-copy.md) | No bug. A test shows a sale that only the partial copy keeps |
-| [N211](bugs/N211-a-true-divergence-was-called-false.md) | No bug. A read before the last restore did return the write that the backup lacks. Only the check for needless divergences is loosened |
-| [W3](possible-losses.md) | The two runs hold. A directory that is copied back, after its node left idle, still passes for a moved one. That is a choice too, and the guarantees state it |
-| [W8](bugs/W08-a-cold-backup-passes-for-a-restore.md) | Sound. The two runs are now told apart, and each has a test |
-| W1, [W7](bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, which [now has one](bugs/N57-a-false-loss-of-a-write-that-was-heard-of.md#what-is-left-two-runs), and a crash that takes back [N188](bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note (since fixed) |
+| [R9](../bugs/R09-reused-write-numbers.md) | No bounded record tells the two runs apart. But silence in both is a choice. Its reason was that an alarm stops a sound node, and a possible loss no longer does, so both are now reported as one |
+| [N164](../bugs/N164-a-needless-partial-copy.md) | No bug. A test shows a sale that only the partial copy keeps |
+| [N211](../bugs/N211-a-true-divergence-was-called-false.md) | No bug. A read before the last restore did return the write that the backup lacks. Only the check for needless divergences is loosened |
+| [W3](../possible-losses.md) | The two runs hold. A directory that is copied back, after its node left idle, still passes for a moved one. That is a choice too, and the guarantees state it |
+| [W8](../bugs/W08-a-cold-backup-passes-for-a-restore.md) | Sound. The two runs are now told apart, and each has a test |
+| W1, [W7](../bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, which [now has one](../bugs/N57-a-false-loss-of-a-write-that-was-heard-of.md#what-is-left-two-runs), and a crash that takes back [N188](../bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note (since fixed) |
 
 ## The known issues
 

@@ -1,7 +1,7 @@
 # The oracle under the five rules
 
-Rules 2 to 5 of [the edges](five-rules.md) change promises on purpose, so the simulator's driver and oracle changed with them.
-This file lists every change since 2b84136, but for those in [swarm.md](swarm.md). No seed, limit or fault mix of the older schedules changed.
+Rules 2 to 5 of [the edges](../five-rules.md) change promises on purpose, so the simulator's driver and oracle changed with them.
+This file lists every change since 2b84136, but for those in [swarm.md](../swarm.md). No seed, limit or fault mix of the older schedules changed.
 Their one random draw for the lifetime of a doubt copy now chooses whether a memo goes with its disk, and whether free space is measured.
 
 ## Stricter
@@ -50,4 +50,4 @@ Their one random draw for the lifetime of a doubt copy now chooses whether a mem
 | 3019214, 3002298 (ordinary) | An `accept` that itself found the loss was not taken to cover it on the other node |
 | 459 (`--holds`) | A holder that opened on the peer's volume after an `accept` is rightly fenced when the disk that was given up comes back |
 
-The last seven came after [the independent check](changed-tests-round-3-check.md) of the others.
+The last seven came after [the independent check](round-3-check.md) of the others.
