@@ -94,6 +94,9 @@ pub fn render(report: &Report) -> String {
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
     row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
     status.hindrance.iter().for_each(|cause| row("cause", cause.describe()));
+    if let Some(awaited) = status.writes_wait_for {
+        row("writes", &format!("wait for {}", awaited.describe()));
+    }
     row("data", &wrap(&describe_freshness(status)));
     if let Some(time) = status.last_current_unix_seconds.filter(|_| !status.linked) {
         row("current", &format!("last at {}", ago(time)));

@@ -4,13 +4,32 @@ use std::time::Duration;
 
 use super::state::Session;
 use crate::api::{Asker, ClientInfo, CommandId, Denial};
-use crate::feed::Inbound;
+use crate::feed::{Inbound, Outbound};
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::{FollowersHold, followers_hold};
 use crate::versions::Versions;
 use crate::wire::Fitness;
-use crate::writes::Route;
+use crate::writes::Terms;
+
+/// A node's part in a session, as far as its clients' requests go.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    /// It follows, and its volume must take its clients' writes too. So they wait until the feed is open.
+    AwaitsFeed,
+    /// Its writes go to the peer's disk only.
+    Guest {
+        is_fed: bool,
+    },
+    /// Its writes are mirrored, but its own volume is still the old one.
+    Fetches,
+    Follows,
+    /// It leads, and has written nothing alone. Nor does it begin to while the feed's marks cross.
+    OpensFeed,
+    Leads(Terms),
+    /// The peer takes no writes, or takes none yet.
+    Alone,
+}
 
 impl Session {
     /// This node's volume is not the one that its clients are served from.
@@ -39,25 +58,31 @@ impl Session {
         self.is_guest() && self.is_fed() && !versions.is_outdated() && !versions.ledger().empty
     }
 
-    /// `None` while writes must wait.
-    pub(crate) fn route(&mut self) -> Option<Route<'_>> {
+    pub(crate) fn role(&self, versions: &Versions) -> Role {
         let wrote = self.met.ours.wrote.is_some();
         let peer_has_room = self.peers_pulse.is_none_or(|pulse| !pulse.is_short_of_space);
-        if self.decisions.holds_writes() {
-            return None;
+        match &self.outbound {
+            _ if self.holds_clients(versions) => Role::AwaitsFeed,
+            _ if self.is_guest() => Role::Guest { is_fed: self.is_fed() },
+            _ if self.serves_through_peer() => Role::Fetches,
+            _ if self.follows() => Role::Follows,
+            Some(feed) if feed.is_mirroring() => Role::Leads(Terms {
+                yields: peer_has_room && (feed.is_level() || !wrote),
+                defers_trims: self.decisions.awaits_trims(),
+                follower_is_current: self.met.theirs.fitness == Fitness::Current,
+            }),
+            Some(_) if !wrote => Role::OpensFeed,
+            _ => Role::Alone,
         }
-        if self.follows() {
-            return Some(Route::Forward { is_guest: self.is_guest() });
-        }
-        let Some(feed) = &mut self.outbound else { return Some(Route::Alone(None)) };
-        if feed.is_mirroring() {
-            let yields = peer_has_room && (feed.is_level() || !wrote);
-            let defers_trims = self.decisions.awaits_trims();
-            let follower_is_current = self.met.theirs.fitness == Fitness::Current;
-            Some(Route::Lead { feed, yields, defers_trims, follower_is_current })
-        } else {
-            wrote.then_some(Route::Alone(Some(feed)))
-        }
+    }
+
+    /// An operator's decision is taking effect.
+    pub(crate) fn holds_writes(&self) -> bool {
+        self.decisions.holds_writes()
+    }
+
+    pub(crate) fn outbound_mut(&mut self) -> Option<&mut Outbound> {
+        self.outbound.as_mut()
     }
 
     pub(crate) fn clients_are_writing(&self, now: Duration) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::problems::Problems;
 use crate::api::{Hindrance, Problem, State, Status};
+use crate::node::route::Halt;
 use crate::node::state::Node;
 use crate::session::Session;
 use crate::wire::{DiskState, Fitness};
@@ -50,6 +51,10 @@ impl Node {
         status.formats = self.parts.out.formats();
         status.linked = self.parts.out.link.is_some();
         status.hindrance = self.hindrance();
+        status.writes_wait_for = match self.route() {
+            Err(Halt::Wait(awaited)) => Some(awaited),
+            Ok(_) | Err(Halt::Fail(_)) => None,
+        };
         status.rule = self.memory.last_rule;
         status.serving_through_peer = session.is_some_and(Session::serves_through_peer);
         status.peer_outdated = session
