@@ -1,0 +1,128 @@
+//! What other threads ask of the event loop, and where each answer goes.
+
+use std::collections::HashMap;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::Result;
+use twinvol_host::system::lifeline::Lifeline;
+use twinvol_mirror::{Answer, ClientId, CommandId, Event, Refusal, Reply, RequestError, RequestId};
+
+use super::EventLoop;
+use super::report::Asker;
+use crate::handle::Call;
+use crate::opener::NewDisk;
+
+/// Operators' commands and requests count up from here, far above those of NBD clients.
+pub(super) const FIRST_CALL: u64 = 1 << 63;
+/// The client whose requests those are.
+const OPERATOR: ClientId = ClientId::MAX;
+
+/// An operator who has gone away needs no answer.
+pub(super) struct Calls {
+    incoming: Receiver<Call>,
+    next: u64,
+    commands: HashMap<CommandId, Sender<Result<Answer, Refusal>>>,
+    requests: HashMap<RequestId, Sender<Result<Reply, RequestError>>>,
+}
+
+impl Calls {
+    pub(super) fn new(incoming: Receiver<Call>) -> Calls {
+        Calls { incoming, next: FIRST_CALL, commands: HashMap::new(), requests: HashMap::new() }
+    }
+
+    fn number(&mut self) -> u64 {
+        self.next += 1;
+        self.next - 1
+    }
+
+    pub(super) fn answer(&mut self, id: CommandId, result: Result<Answer, Refusal>) {
+        _ = self.commands.remove(&id).expect("one answer each").send(result);
+    }
+
+    pub(super) fn reply(&mut self, id: RequestId, result: Result<Reply, RequestError>) {
+        _ = self.requests.remove(&id).expect("one reply each").send(result);
+    }
+}
+
+impl EventLoop {
+    pub(super) fn take_calls(&mut self, now: Duration) {
+        while let Ok(call) = self.calls.incoming.try_recv() {
+            self.take_call(now, call);
+        }
+    }
+
+    fn take_call(&mut self, now: Duration, call: Call) {
+        match call {
+            Call::Report(answer) => self.askers.push((self.now(), Asker::Once(answer))),
+            Call::Subscribe(reader) => self.askers.push((self.now(), Asker::Reader(reader))),
+            Call::Witness(answer) => drop(answer.send(self.node.witness())),
+            Call::Service(call) => self.service.take_call(now, call),
+            Call::AwaitLog(answer) => self.observers.await_log(answer),
+            Call::Command(command, asker, answer) => {
+                let id = self.calls.number();
+                self.calls.commands.insert(id, answer);
+                let event = match asker {
+                    Some(asker) => Event::Order { id, command, asker: asker.into() },
+                    None => Event::Command { id, command },
+                };
+                self.node.handle(now, event);
+            }
+            Call::Request(request, answer) => {
+                let id = self.calls.number();
+                self.calls.requests.insert(id, answer);
+                self.node
+                    .handle(now, Event::Request { id, client: OPERATOR, sent_after: now, request });
+            }
+            Call::Retune(settings) => {
+                let config = settings.node_config(Duration::ZERO);
+                self.node.retune(now, &config);
+                self.link.set_periods(config.periods());
+                self.waiter.set_busy_poll(settings.busy_poll);
+                self.stop.limit = config.periods().stop();
+                if let Some(machine) = &mut self.machine {
+                    machine.retune(&settings, config.scrub_bytes_per_second);
+                }
+                self.settings = *settings;
+            }
+            Call::SetRoutes(routes) => {
+                if let Some(down) = self.link.set_routes(now, routes) {
+                    self.node.handle(now, down);
+                }
+            }
+            Call::SetMachine(machine) => {
+                self.machine = machine.map(|it| *it);
+                *self.node.share() = Default::default();
+            }
+            Call::SetCertificates(certificates) => self.clients.set_certificates(certificates),
+            Call::AuditSetting(act) => self.node.audit_setting(*act),
+            Call::SetCredentials(credentials, answer) => {
+                log!("reloaded the keys");
+                self.link.set_credentials(credentials, answer);
+            }
+            Call::Listen(place, socket) => {
+                if let Err(error) = self.link.listen(place, socket, self.poll.registry()) {
+                    log!(
+                        "WARNING: cannot listen for the other node, and can only dial it: {error}"
+                    );
+                }
+            }
+            Call::ListenForClients(socket, answer) => {
+                drop(answer.send(self.clients.listen(socket, self.poll.registry())))
+            }
+            Call::MayAttach(answer) => {
+                self.disk.ask_to_attach(&mut self.node, self.stop.is_running(), answer)
+            }
+            Call::Stranded(answer) => drop(answer.send(self.node.stranded())),
+            Call::Attach(disk, answer) => drop(answer.send(self.attach(now, *disk))),
+        }
+    }
+
+    fn attach(&mut self, now: Duration, disk: NewDisk) -> Result<()> {
+        let old_deeds = self.node.witness().deeds;
+        self.disk.attach(now, &mut self.node, self.stop.is_running(), disk)?;
+        self.lifeline.iter().for_each(Lifeline::cover_new_threads);
+        self.observers.follow_new_store(&self.node, old_deeds);
+        Ok(())
+    }
+}
