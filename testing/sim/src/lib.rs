@@ -20,6 +20,7 @@ pub mod failure;
 mod content;
 mod coverage;
 mod disk;
+mod extras;
 mod memo_disk;
 mod oracle;
 mod pair;
@@ -36,6 +37,7 @@ use std::ops::{Index, IndexMut};
 
 pub use content::{CELLS, Layout, WriteId};
 pub use coverage::Coverage;
+pub use extras::Extra;
 pub use pair::Pair;
 pub use world::{Backup, CLIENTS, Outcome, Setup, TWIN, World};
 

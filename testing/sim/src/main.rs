@@ -4,11 +4,11 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use twinvol_sim::failure;
 use twinvol_sim::runner::{self, Report};
-use twinvol_sim::schedule::Kind;
+use twinvol_sim::schedule::{Kind, Recipe};
 use twinvol_sim::search::Search;
 use twinvol_sim::story::{self, Story};
+use twinvol_sim::{Extra, failure};
 
 /// Runs a real pair on a seeded disk, link and clock, and checks every promise.
 #[derive(Parser)]
@@ -36,6 +36,9 @@ struct Arguments {
     /// For `run` and `replay`: other schedules, in which the service decides which node sells.
     #[arg(long, global = true, conflicts_with_all = ["restores", "switches", "holds", "swarm", "lasting"])]
     service: bool,
+    /// Adds these to the schedules. Without it, a seed of 10^12 or more has what it had in release 0.3.0.
+    #[arg(long, global = true, value_delimiter = ',', value_name = "EXTRAS")]
+    with: Option<Vec<Extra>>,
 }
 
 #[derive(Subcommand)]
@@ -92,7 +95,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores, switches, holds, swarm, lasting, service } =
+    let Arguments { command, threads, restores, switches, holds, swarm, lasting, service, with } =
         Arguments::parse();
     let flags = [
         (restores, Kind::Restores),
@@ -102,10 +105,20 @@ fn main() -> ExitCode {
         (lasting, Kind::Lasting),
     ];
     let kind = flags.into_iter().find(|(is_set, _)| *is_set).map_or(Kind::Ordinary, |it| it.1);
-    let flag = if service { " --service".into() } else { kind.flag() };
+    let of_the_service = |it: &Extra| matches!(it, Extra::Shipped | Extra::Combined);
+    let is_idle = |it: &&Extra| if service { !of_the_service(it) } else { **it == Extra::Combined };
+    if let Some(&idle) = with.iter().flatten().find(is_idle) {
+        eprintln!("these schedules cannot be run{}; see --help", Extra::flag(&[idle]));
+        return ExitCode::from(2);
+    }
+    let extras = |seed| with.as_deref().unwrap_or(Extra::of_quoted_seed(seed, service));
+    let flag = |seed| match service {
+        true => format!(" --service{}", Extra::flag(extras(seed))),
+        false => kind.with(extras(seed)).flag(),
+    };
     let run = |seed, trace| match service {
-        true => twinvol_sim::service::run(seed, trace),
-        false => kind.run(seed, trace),
+        true => twinvol_sim::service::run(extras(seed), seed, trace),
+        false => kind.with(extras(seed)).run(seed, trace),
     };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
@@ -126,7 +139,7 @@ fn main() -> ExitCode {
             let gaps =
                 if seeds >= 4000 && !service { report.coverage.gaps(kind) } else { Vec::new() };
             gaps.iter().for_each(|gap| println!("these schedules never exercise {gap}"));
-            let code = conclude(report, seeds, &|seed| format!("{seed} --trace{flag}"));
+            let code = conclude(report, seeds, &|seed| format!("{seed} --trace{}", flag(seed)));
             if gaps.is_empty() { code } else { ExitCode::FAILURE }
         }
         Command::Search { faults } => {
@@ -137,7 +150,7 @@ fn main() -> ExitCode {
             conclude(report, search.cases(), &|case| format!("{case} --trace --faults {faults}"))
         }
         Command::Shrink { seed, failure, seconds } => {
-            shrink(kind, seed, &failure, threads, Duration::from_secs(seconds))
+            shrink(kind.with(extras(seed)), seed, &failure, threads, Duration::from_secs(seconds))
         }
         Command::Vary { files, seeds, first, show } => {
             let read = |file| std::fs::read_to_string(file).ok()?.parse::<Story>().ok();
@@ -195,10 +208,10 @@ fn replay<T>(case: impl FnOnce() -> T) -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn shrink(kind: Kind, seed: u64, text: &str, threads: usize, patience: Duration) -> ExitCode {
-    let (story, failures) = kind.record(seed);
+fn shrink(recipe: Recipe, seed: u64, text: &str, threads: usize, patience: Duration) -> ExitCode {
+    let (story, failures) = recipe.record(seed);
     let Some(wanted) = failures.iter().find(|it| it.message.contains(text)) else {
-        eprintln!("seed {seed}{} has no such failure", kind.flag());
+        eprintln!("seed {seed}{} has no such failure", recipe.flag());
         return ExitCode::FAILURE;
     };
     let steps = story.steps.len();
@@ -207,7 +220,7 @@ fn shrink(kind: Kind, seed: u64, text: &str, threads: usize, patience: Duration)
     println!("# {}: {}", wanted.grade, wanted.kind);
     println!(
         "# Shrunk from the {steps} steps of seed {seed}{}. It then failed with {seeds} of its {} seeds.",
-        kind.flag(),
+        recipe.flag(),
         story::SEEDS
     );
     print!("{story}");

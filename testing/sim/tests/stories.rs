@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use twinvol_sim::Extra;
 use twinvol_sim::failure::judge;
-use twinvol_sim::schedule::{Kind, TRIM_SEEDS};
+use twinvol_sim::schedule::Kind;
 use twinvol_sim::story::Story;
 
 fn stories() -> Vec<PathBuf> {
@@ -57,8 +58,13 @@ fn no_story_fails_unless_it_is_listed_with_that_failure() {
 
 #[test]
 fn the_text_of_a_recorded_schedule_plays_the_same_run() {
-    let seeds = || (0..30).chain(TRIM_SEEDS..TRIM_SEEDS + 3);
-    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| seeds().map(move |it| (kind, it))) {
+    let sets: [(&[Extra], _); 2] =
+        [(&[], 0..30), (&[Extra::Trims], 2_000_000_000_000..2_000_000_000_003)];
+    let runs = |kind: Kind| {
+        sets.iter()
+            .flat_map(move |(extras, seeds)| seeds.clone().map(move |it| (kind.with(extras), it)))
+    };
+    for (kind, seed) in Kind::ALL.into_iter().flat_map(runs) {
         let story: Story = kind.record(seed).0.to_string().parse().unwrap();
         let told = judge(|| story.play(seed, false).to_string());
         assert_eq!(told, judge(|| kind.run(seed, false).to_string()), "{kind:?} {seed}");
@@ -68,7 +74,7 @@ fn the_text_of_a_recorded_schedule_plays_the_same_run() {
 /// The failure is a step that nobody knows, since the core's own come and go.
 #[test]
 fn shrinking_leaves_only_what_a_failure_needs() {
-    let (mut story, _) = Kind::Swarm.record(1);
+    let (mut story, _) = Kind::Swarm.with(&[]).record(1);
     story.steps.insert(story.steps.len() / 2, "catch fire".into());
     let (_, failures) = judge(|| story.play(story.seed, false));
     assert_eq!(story.shrink(&failures[0], 2, Duration::from_secs(3600)).steps, ["catch fire"]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinvol_mirror::{Command, State};
 
 use super::{Act, Kind, Schedule, pick, swarm};
-use crate::Side;
+use crate::{Extra, Side};
 
 /// The end of a fault.
 #[derive(Clone, Copy)]
@@ -81,7 +81,7 @@ impl Schedule {
                 world.fail_disk(side, Some(rng.u32(..8)));
                 &[Mend::Repair(side)]
             }
-            Act::FailReads if super::BAD_READ_SEEDS.contains(&world.setup.seed) => {
+            Act::FailReads if self.extras.contains(&Extra::BadReads) => {
                 match rng.bool() {
                     true => world.fail_some_reads(side, pick(rng, &[5, 30]), rng.bool()),
                     false => world.fail_reads_in_log(side, rng.usize(..80), pick(rng, &[1, 4, 40])),

@@ -17,41 +17,13 @@ use self::faults::Mend;
 use crate::content::CELLS;
 use crate::failure::{self, Failure};
 use crate::story::{Recorder, Story};
-use crate::{CLIENTS, Coverage, Layout, Setup, Side};
+use crate::{CLIENTS, Coverage, Extra, Layout, Setup, Side};
 
 /// As a driver would, bounds the requests that one node has.
 const MOST_OUTSTANDING: usize = 12;
 
 /// A volume of at least this many blocks gets a few large requests instead of many small ones.
 const LARGE_BLOCKS: u32 = 1000;
-
-/// From this seed on, schedules of every kind have a map that answers "later".
-pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
-
-/// From this seed on, they also have discards and allocated zeros, and only every third has that map.
-pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
-
-/// In these, a store would take deposits however few they are. Every other has snapshots too.
-pub const DEPOSIT_SEEDS: Range<u64> = 13_000_000_000_000..14_000_000_000_000;
-
-/// From this seed on, the only writer is impatient too, and some links lose packets.
-pub const IMPATIENT_SEEDS: u64 = 5_000_000_000_000;
-
-/// These also take snapshots, which are then read, released and promoted as copies are. Half of them are patient.
-pub const SNAPSHOT_SEEDS: Range<u64> = 8_000_000_000_000..9_000_000_000_000;
-
-/// These begin with a part of the volume, and operators grow it. Every other has snapshots too.
-pub const GROWING_SEEDS: Range<u64> = 6_000_000_000_000..7_000_000_000_000;
-
-/// In these the volume lies scattered, as a converted one does, and is put in order again and again.
-/// Every other has snapshots too.
-pub const ORDERING_SEEDS: Range<u64> = 11_000_000_000_000..12_000_000_000_000;
-
-/// In these only some reads fail, or return wrong bytes, under the sweep and under a start too.
-pub const BAD_READ_SEEDS: Range<u64> = 17_000_000_000_000..18_000_000_000_000;
-
-/// These have the times and limits that a daemon is shipped with. Every other has snapshots too.
-pub const SHIPPED_SEEDS: Range<u64> = 19_000_000_000_000..20_000_000_000_000;
 
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +46,7 @@ pub enum Kind {
 enum Act {
     Write,
     PartialWrite,
-    /// From [`TRIM_SEEDS`] on, this stands for one of [`ZEROS`].
+    /// With [`Extra::Trims`], this stands for one of [`ZEROS`].
     Zero,
     Discard,
     Allocate,
@@ -194,6 +166,7 @@ const ZEROS: [Act; 5] = [Act::Zero, Act::Allocate, Act::Discard, Act::Discard, A
 
 struct Schedule {
     kind: Kind,
+    extras: Vec<Extra>,
     world: Recorder,
     rng: Rng,
     acts: Vec<(Act, u32)>,
@@ -204,8 +177,6 @@ struct Schedule {
     partitioned: bool,
     /// The chance in a hundred that an operator steps in, at each act while the pair is diverged.
     operator_percent: u8,
-    /// Most of its zeros are discards, or are allocated.
-    has_trims: bool,
     hot_blocks: usize,
     longest_request_blocks: usize,
     mends: Vec<(Duration, Mend)>,
@@ -269,11 +240,25 @@ impl Kind {
     pub const ALL: [Kind; 6] =
         [Kind::Ordinary, Kind::Restores, Kind::Switches, Kind::Holds, Kind::Swarm, Kind::Lasting];
 
+    pub fn with(self, extras: &[Extra]) -> Recipe<'_> {
+        Recipe { kind: self, extras }
+    }
+}
+
+/// All that chooses a schedule, but for its seed.
+#[derive(Clone, Copy, Debug)]
+pub struct Recipe<'a> {
+    kind: Kind,
+    extras: &'a [Extra],
+}
+
+impl Recipe<'_> {
     /// What selects it on the command line, after a space.
     pub fn flag(self) -> String {
-        match self {
-            Kind::Ordinary => String::new(),
-            _ => format!(" --{self:?}").to_lowercase(),
+        let extras = Extra::flag(self.extras);
+        match self.kind {
+            Kind::Ordinary => extras,
+            kind => format!(" --{kind:?}{extras}").to_lowercase(),
         }
     }
 
@@ -291,7 +276,7 @@ impl Kind {
     }
 }
 
-fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
+fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) -> Schedule {
     use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
     let mut rng = Rng::with_seed(seed).fork();
     let mut setup = setup(seed, &mut rng);
@@ -314,12 +299,13 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
             vec![(Act::FillDisk, 8)]
         }
     };
-    let has_trims = seed >= TRIM_SEEDS;
-    let is_cold = seed >= COLD_MAP_SEEDS && (!has_trims || seed.is_multiple_of(3));
+    let has = |extra| extras.contains(&extra);
+    let has_trims = has(Extra::Trims);
+    let is_cold = has(Extra::ColdMap) || (has_trims && seed.is_multiple_of(3));
     if is_cold {
         setup.config.store.paging.cached_pages = 0;
     }
-    if DEPOSIT_SEEDS.contains(&seed) || (ORDERING_SEEDS.contains(&seed) && seed % 8 >= 4) {
+    if has(Extra::Deposits) || (has(Extra::Ordering) && seed % 8 >= 4) {
         let paging = &mut setup.config.store.paging;
         (paging.least_deposits, paging.deposits_per_page) =
             pick(&mut rng, &[(0, 0), (0, 0), (2, 0), (1, 1)]);
@@ -331,19 +317,18 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
-    let has_snapshots = SNAPSHOT_SEEDS.contains(&seed)
-        || ([BAD_READ_SEEDS, DEPOSIT_SEEDS, GROWING_SEEDS, ORDERING_SEEDS, SHIPPED_SEEDS]
-            .iter()
-            .any(|it| it.contains(&seed))
-            && seed % 2 == 1);
-    if SHIPPED_SEEDS.contains(&seed) {
+    let beside_snapshots =
+        [Extra::BadReads, Extra::Deposits, Extra::Growth, Extra::Ordering, Extra::Shipped];
+    let has_snapshots =
+        has(Extra::Snapshots) || (beside_snapshots.into_iter().any(has) && seed % 2 == 1);
+    if has(Extra::Shipped) {
         // Beside so small a volume, only a small store and small batches ever reach their limits.
         let Config { store, resync_batch_blocks, access, auto_merge, audited, .. } = setup.config;
         let shipped = Config::default();
         setup.config =
             Config { store, resync_batch_blocks, access, auto_merge, audited, ..shipped };
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
-    } else if seed >= IMPATIENT_SEEDS && !(has_snapshots && seed % 4 < 2) {
+    } else if has(Extra::Impatience) && !(has_snapshots && seed % 4 < 2) {
         // With a tenth of the short patience, it leaves at every step of everything.
         let (short, part) = (Config::impatient(), pick(&mut rng, &[1, 1, 10]));
         setup.config.patience = short.patience / part;
@@ -359,7 +344,7 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     if has_trims {
         acts.extend([(Act::Zero, rng.u32(10..=80)), (Act::Extents, 5)]);
     }
-    if BAD_READ_SEEDS.contains(&seed) {
+    if has(Extra::BadReads) {
         acts.push((Act::FailReads, rng.u32(3..=20)));
     }
     if has_snapshots {
@@ -375,11 +360,11 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         (setup.layout, setup.link_time_per_block) = (Layout::dense(64), Duration::from_micros(30));
         (setup.config.resync_batch_blocks, setup.config.slice_blocks) = (16, 50);
     }
-    if ORDERING_SEEDS.contains(&seed) {
+    if has(Extra::Ordering) {
         scattering::choose(&mut setup, &mut rng);
     }
     let blocks = setup.layout.blocks.len();
-    if GROWING_SEEDS.contains(&seed) {
+    if has(Extra::Growth) {
         setup.first_blocks = Some(setup.layout.blocks[rng.usize(..blocks.div_ceil(2))] + 1);
         acts.push((Act::Grow, rng.u32(2..20)));
     }
@@ -387,13 +372,13 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     let auto_merge = setup.config.auto_merge;
     Schedule {
         kind,
+        extras: extras.to_vec(),
         world: Recorder::new(setup, records),
         acts,
         writes_on_a,
         reads_on_a: pick(&mut rng, &[50, writes_on_a]),
         partitioned: blocks > 1 && rng.u8(..4) < if auto_merge { 3 } else { 1 },
         operator_percent: pick(&mut rng, &[0, 10, 50, 100]),
-        has_trims,
         hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
         longest_request_blocks: if blocks < 64 {
             pick(&mut rng, &[1, 1, 3, 8])
@@ -415,7 +400,7 @@ impl Schedule {
         // Most runs start from a pair that has met.
         if self.rng.u8(..8) > 0 {
             self.world.run_until(Duration::from_secs(5), |world| world.both_are(State::Connected));
-            if ORDERING_SEEDS.contains(&self.world.setup.seed) {
+            if self.extras.contains(&Extra::Ordering) {
                 self.scatter();
             }
         }
@@ -559,7 +544,7 @@ impl Schedule {
         let whole = matches!(act, Act::Write) || (matches!(act, Act::Zero) && self.rng.bool());
         let mut cells = self.cells(Some(side), whole);
         let act = match act {
-            Act::Zero if self.has_trims => pick(&mut self.rng, &ZEROS),
+            Act::Zero if self.extras.contains(&Extra::Trims) => pick(&mut self.rng, &ZEROS),
             _ => act,
         };
         let layout = self.world.layout();

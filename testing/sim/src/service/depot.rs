@@ -9,7 +9,7 @@ use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
 
 use super::judge::{Judge, Scene};
 use super::runner::{Ailments, Runner};
-use crate::{Layout, Pair, Setup, Side};
+use crate::{Extra, Layout, Pair, Setup, Side};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -56,9 +56,13 @@ impl Depot {
 
     /// A level pair, on which A serves.
     pub fn serving(seed: u64, plan: Plan) -> Depot {
+        Depot::serving_with(&[], seed, plan)
+    }
+
+    pub(super) fn serving_with(extras: &[Extra], seed: u64, plan: Plan) -> Depot {
         let mut setup = Setup::new(seed, Layout::dense(32));
         setup.config.access = Access::Exclusive;
-        if seed >= super::SHIPPED {
+        if extras.contains(&Extra::Shipped) {
             let Config { patience, peer_patience, .. } = Config::default();
             (setup.config.patience, setup.config.peer_patience) = (patience, peer_patience);
         }

@@ -10,8 +10,3 @@ mod schedule;
 
 pub use self::depot::Depot;
 pub use self::schedule::run;
-
-/// From this seed on, the nodes have the shipped patience, and the schedules have more kinds of fault.
-pub const SHIPPED: u64 = 1_000_000_000_000;
-/// From this one on, they also combine faults that chance seldom does, and must sell before all are mended.
-pub const COMBINED: u64 = 2 * SHIPPED;

@@ -7,7 +7,7 @@ use twinvol_service::{Ask, Plan, Problem};
 
 use super::Depot;
 use super::runner::Ailments;
-use crate::{Coverage, Side};
+use crate::{Coverage, Extra, Side};
 
 type Step = fn(&mut Depot, Side);
 
@@ -103,7 +103,7 @@ const REPAIRS: &[(&str, Step)] = &[
     }),
 ];
 
-pub fn run(seed: u64, trace: bool) -> Coverage {
+pub fn run(extras: &[Extra], seed: u64, trace: bool) -> Coverage {
     let mut rng = fastrand::Rng::with_seed(!seed);
     let plan = Plan {
         address: Depot::usual_plan().address.filter(|_| rng.u8(..3) > 0),
@@ -112,13 +112,13 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
         has_fence: rng.u8(..4) == 0,
         ..Plan::default()
     };
-    let mut depot = Depot::serving(seed, plan);
+    let mut depot = Depot::serving_with(extras, seed, plan);
     depot.pair.setup.trace |= trace;
     depot.pair.trace(format_args!("{:?}", depot.plan));
     // On a long link the two nodes' notes cross.
     depot.pair.set_link_latency(Duration::from_micros(if rng.bool() { 300 } else { 8000 }));
-    let later = LATER_FAULTS.iter().filter(|_| seed >= super::SHIPPED);
-    let later = later.chain(COMBINED_FAULTS.iter().filter(|_| seed >= super::COMBINED));
+    let later = LATER_FAULTS.iter().filter(|_| extras.contains(&Extra::Shipped));
+    let later = later.chain(COMBINED_FAULTS.iter().filter(|_| extras.contains(&Extra::Combined)));
     let faults = Vec::from_iter(FAULTS.iter().chain(later).filter(|_| rng.u8(..5) < 2));
     for _ in 0..rng.u8(10..40) {
         let fault = rng.choice(&faults).copied().filter(|_| rng.bool());
@@ -129,7 +129,7 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
         step(&mut depot, side);
         linger(&mut depot, rng.choice([0, 400, 4000, 12_000, 70_000]).unwrap_or_default());
     }
-    if seed >= super::COMBINED {
+    if extras.contains(&Extra::Combined) {
         check_beside_lasting_faults(&mut depot);
     }
     // Twice, since a fence that is under way still switches its victim off.
