@@ -15,7 +15,7 @@ use nix::libc;
 
 use super::priority;
 
-/// So many blocks of so many KiB. With the rest of the chunks that they lie in, that is about 192 MiB.
+/// So many blocks of so many KiB. The pool is the chunks that they lie in, and a spare one or two: 224 MiB.
 /// The first is for the largest request.
 const POOL: [(usize, usize); 5] = [(1, 33 << 10), (48, 1 << 10), (64, 256), (256, 64), (4096, 4)];
 /// The map takes 12 MiB of the pool for so much data.
@@ -76,7 +76,7 @@ fn fill_pool() {
     /// The allocator takes its memory in such chunks, the lowest first, and each for one kind of size.
     const CHUNK_BYTES: usize = 32 << 20;
     /// Beside a large map, the small blocks fill gaps in hundreds.
-    const MAX_CHUNKS: usize = 7;
+    const CHUNKS: usize = 7;
     let mut shares = BTreeMap::<usize, usize>::new();
     for block in blocks(1) {
         for end in [0, block.capacity() - 1].map(|at| block.as_ptr().addr() + at) {
@@ -84,10 +84,13 @@ fn fill_pool() {
         }
     }
     mimalloc::collect(true);
+    // Here the blocks have fitted into five or six. But each thread begins its search at another chunk,
+    // so later they lie less tightly, or part the two that the largest needs. Then the next are taken.
+    let last = shares.keys().copied().max().unwrap_or_default();
     let mut chunks = Vec::from_iter(shares);
     chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
     on_own_thread(move || {
-        for (chunk, _) in chunks.into_iter().take(MAX_CHUNKS) {
+        for chunk in chunks.into_iter().map(|(chunk, _)| chunk).chain(last + 1..).take(CHUNKS) {
             populate(chunk * CHUNK_BYTES, CHUNK_BYTES, libc::MADV_POPULATE_WRITE);
         }
         // Code that has yet to run needs memory too.
