@@ -211,6 +211,21 @@ fn anonymous_bytes(process: &Path) -> u64 {
     kib.unwrap().trim().parse::<u64>().unwrap() << 10
 }
 
+fn resident_kib(process: &Path) -> u64 {
+    let sums = fs::read_to_string(process.join("smaps_rollup")).unwrap();
+    let kib = sums.lines().find_map(|line| line.strip_prefix("Rss:")?.strip_suffix("kB"));
+    kib.unwrap().trim().parse().unwrap()
+}
+
+/// How many pages the kernel has taken up in order to move them, on the whole machine.
+fn moved_pages() -> u64 {
+    let counts = fs::read_to_string("/proc/vmstat").unwrap();
+    let counts = counts.lines().filter_map(|line| line.split_once(' '));
+    let moves =
+        counts.filter(|(name, _)| *name == "compact_isolated" || name.starts_with("pgmigrate_"));
+    moves.map(|(_, count)| count.parse::<u64>().unwrap()).sum()
+}
+
 /// On a machine that is short of memory, each new page can wait for seconds.
 #[test]
 fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_client_has_gone() {
@@ -228,11 +243,14 @@ fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_cli
         anonymous_bytes(&process) > 128 * MIB
             && !fs::read_dir(process.join("task")).unwrap().flatten().any(is_filling)
     });
+    let moved = moved_pages();
     client.write(0, &[1; 4096]).unwrap();
-    let before = stat_field(&process, MINOR_FAULTS).unwrap();
+    let (resident, before) = (resident_kib(&process), stat_field(&process, MINOR_FAULTS).unwrap());
     client.write(0, &vec![2; 32 << 20]).unwrap();
     let faults = stat_field(&process, MINOR_FAULTS).unwrap() - before;
-    assert_eq!(faults, 0, "the daemon faulted in new pages");
+    // Touching a page while the kernel moves it counts as a fault too, but takes no memory.
+    let were_moves = faults <= moved_pages() - moved && resident_kib(&process) <= resident;
+    assert!(faults == 0 || were_moves, "the daemon faulted in {faults} new pages");
 
     client.disconnect().unwrap();
     wait_until("it is small", || anonymous_bytes(&process) < 16 * MIB);
