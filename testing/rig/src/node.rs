@@ -95,8 +95,7 @@ impl Node {
     }
 
     pub fn config_file(&self) -> PathBuf {
-        let is_toml = |path: &PathBuf| path.extension().is_some_and(|end| end == "toml");
-        self.files().into_iter().find(is_toml).expect("the node has a configuration file")
+        self.settings.dir.join("twinvol.toml")
     }
 
     /// Everything directly in the node's directory.
