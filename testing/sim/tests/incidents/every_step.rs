@@ -5,6 +5,7 @@
 //! step, and leaves the judging to the oracle.
 
 use std::collections::BTreeSet;
+use std::thread;
 use std::time::Duration;
 
 use twinvol_mirror::{Command, CommandId, CopyId, Export, State};
@@ -52,10 +53,11 @@ impl Fault {
 
 /// Runs `scene` for one more step each time, until the pair is at rest in the state `end` before
 /// the fault comes. `check` names the outcome, and all the names are returned.
-fn at_every_step<Known, Outcome: Ord>(
-    scene: impl Fn() -> (Pair, Known),
+/// Each fault has a thread of its own, which is named after it.
+fn at_every_step<Known, Outcome: Ord + Send>(
+    scene: impl Fn() -> (Pair, Known) + Sync,
     end: impl Fn(&mut Pair, &Known) -> bool,
-    check: impl Fn(&mut Pair, Known) -> Outcome,
+    check: impl Fn(&mut Pair, Known) -> Outcome + Sync,
 ) -> Vec<Outcome> {
     let (mut pair, known) = scene();
     let at_rest = |pair: &Pair| Side::BOTH.iter().all(|&s| pair.node(s).unwrap().is_at_rest());
@@ -69,14 +71,20 @@ fn at_every_step<Known, Outcome: Ord>(
         pair.step(Duration::MAX);
         last += 1;
     }
-    let mut outcomes = BTreeSet::new();
-    for (steps, fault) in (0..=last).flat_map(|steps| Fault::ALL.map(|fault| (steps, fault))) {
+    let strike = &|fault: Fault, steps| {
         println!("{fault:?} after {steps} steps");
         let (mut pair, known) = scene();
         (0..steps).for_each(|_| _ = pair.step(Duration::MAX));
         fault.inflict(&mut pair);
-        outcomes.insert(check(&mut pair, known));
-    }
+        check(&mut pair, known)
+    };
+    let outcomes = thread::scope(|scope| {
+        let threads = Fault::ALL.map(|fault| {
+            let work = move || Vec::from_iter((0..=last).map(|steps| strike(fault, steps)));
+            thread::Builder::new().name(format!("{fault:?}")).spawn_scoped(scope, work).unwrap()
+        });
+        BTreeSet::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
     Vec::from_iter(outcomes)
 }
 
