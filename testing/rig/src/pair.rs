@@ -244,7 +244,9 @@ impl Pair {
 
     /// Copies both logs to a directory that outlives the pair.
     fn keep_logs(&self) -> std::io::Result<PathBuf> {
-        let dir = TempDir::with_prefix("twinvol-logs-")?.keep();
+        let place =
+            std::env::var_os("TWINVOL_KEEP_LOGS_IN").map_or_else(std::env::temp_dir, PathBuf::from);
+        let dir = TempDir::with_prefix_in("twinvol-logs-", place)?.keep();
         for node in self.nodes() {
             std::fs::write(dir.join(format!("{}.log", node.settings.name)), node.log())?;
         }
