@@ -21,7 +21,7 @@ The blocks are read and compared. The checksum decides only for a block that nei
 
 ## Test
 
-`core/a-repeated-piece-undoes-a-write-with-its-checksum.py` in `testing/open-bugs`: 3 of 3 before, 0 of 3 after.
+`a_piece_that_is_made_again_does_not_undo_a_newer_write_with_its_checksum`. As a script it showed the bug 3 times of 3 before, and 0 of 3 after.
 
 ## Cost
 

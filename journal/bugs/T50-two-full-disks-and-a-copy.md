@@ -15,7 +15,7 @@ Releasing the copy brings the sales back.
 
 ## Test
 
-T50 in `testing/open-bugs/scripts.txt`, expected to fail.
+`two_full_disks_sell_again_after_a_crash_a_trim_and_the_release_of_their_copy`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ To count the peer's time anew for each piece. A node that could serve alone then
 
 ## Test
 
-T72 in `testing/open-bugs/fixed.txt`.
+`a_large_read_through_the_peer_is_answered_over_a_narrow_link`.
 
 ## Cost
 

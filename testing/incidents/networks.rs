@@ -2,8 +2,12 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
-use twinvol_rig::{Link, Node, Process, Side, run, wait_until};
+use twinvol_rig::nbd::Address;
+use twinvol_rig::{Link, Node, Process, RaiseOnDrop, Side, Twin, run, wait_until};
 
 use crate::support::*;
 
@@ -76,4 +80,62 @@ fn a_link_local_address_may_name_its_interface() {
     }
     pair.start();
     pair.assert_level(&Record::written(&pair.a, 0..10));
+}
+
+/// T72.
+#[test]
+fn a_large_read_through_the_peer_is_answered_over_a_narrow_link() {
+    Twin::Shipped.run(|| {
+        let pair = depot().cuttable().size_bytes(128 * MIB).start();
+        pair.a.run("resync", PAUSE).ok();
+        let mut till = pair.a.client();
+        till.write(0, &vec![b'o'; 32 << 20]).unwrap();
+        pair.b.stop();
+        tool("find", &[text(&data_dir(&pair.b)), "-type", "f", "-delete"]);
+        pair.a.wait_for("separated");
+        let newer = vec![b'n'; 32 << 20];
+        till.write(0, &newer).unwrap();
+        pair.b.start();
+        pair.wait_for("resyncing");
+        pair.link().queue("rate 20mbit burst 128k latency 20ms");
+
+        let is_done = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let _done = RaiseOnDrop(&is_done);
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    till.write(64 * MIB, &[b's'; 4096]).unwrap();
+                    thread::sleep(Duration::from_millis(10));
+                }
+            });
+            // By then `a` is the only writer, and impatient.
+            thread::sleep(Duration::from_secs(3));
+            assert!(pair.b.reader().read(0, 32 << 20).unwrap() == newer, "it has read old data");
+        });
+    });
+}
+
+/// A firewall resets the idle connection of a backup server, towards that server only.
+#[test]
+fn a_backup_that_reconnects_beside_its_half_open_connection_gets_no_later_moment() {
+    let pair = depot().cuttable().size_bytes(16 * MIB).init();
+    let address = format!("{}:10809", Link::HOSTS[0]);
+    pair.a.configure(&format!("nbd = '{address}'\nnbd_insecure = true"));
+    pair.start();
+    pair.wait_for("connected");
+    pair.b.client().write(0, &[1; 8192]).unwrap();
+    let mut reader = Qemu::reading_from(&pair.b, &Address::Tcp(address), "depot@now");
+    assert!(reader.dump(0).contains("01 01"));
+
+    let sockets = run(pair.b.command("ss").args(["-Htn", "dport = :10809"])).ok();
+    let (_, port) = sockets.split_whitespace().nth(3).unwrap().split_once(':').unwrap();
+    let firewall = format!(
+        "add table inet firewall; \
+         add chain inet firewall leaving {{ type filter hook output priority 0; }}; \
+         add rule inet firewall leaving tcp sport {port} tcp flags & rst == 0 reject with tcp reset"
+    );
+    run(pair.b.command("nft").arg(firewall)).ok();
+    pair.b.client().write(0, &[2; 8192]).unwrap();
+    let second = reader.dump(1);
+    assert!(second.contains("failed") || second.contains("01 01"), "{second}");
 }

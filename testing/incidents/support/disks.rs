@@ -141,6 +141,22 @@ impl Mount {
         Mount::new(image.path())
     }
 
+    pub(crate) fn in_memory(size_bytes: u64) -> Mount {
+        let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
+        tool(
+            "mount",
+            &[
+                "-t",
+                "tmpfs",
+                "-o",
+                &format!("size={size_bytes}"),
+                "tmpfs",
+                text(mount_point.path()),
+            ],
+        );
+        Mount { mount_point }
+    }
+
     pub(crate) fn small_xfs(size_bytes: u64) -> Mount {
         let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
         image.as_file().set_len(size_bytes).unwrap();

@@ -139,6 +139,14 @@ impl Link {
         self.filter([&rule, &rule]);
     }
 
+    /// Queues what each side sends, with these options of `tc-tbf`. Healing does not end it.
+    pub fn queue(&self, options: &str) {
+        let arguments = format!("qdisc replace dev {DEVICE} root tbf {options}");
+        for room in &self.rooms {
+            run(room.command("tc").args(arguments.split(' '))).ok();
+        }
+    }
+
     /// Each side drops the arriving packets that have more bytes, as a switch with a small MTU does.
     pub fn drop_packets_over(&self, limits: [u32; 2]) {
         self.carry_single_packets();
