@@ -9,4 +9,6 @@ mod slots;
 
 pub use self::reading::Reading;
 pub use self::saver::{Saver, Syncing, Writing};
-pub use self::slots::{FILE_BYTES, Found, Newest, PAGE_BYTES, Pages, Slot, TooLong};
+pub use self::slots::{
+    FILE_BYTES, Found, Newest, PAGE_BYTES, Pages, SLOTS_BYTES, Slot, TWINS_AT, TooLong,
+};

@@ -2,10 +2,10 @@
 
 use twinvol_store::reread;
 
-use crate::slots::{Found, PAGE_BYTES, SLOT_BYTES, claims};
+use crate::slots::{Found, GAP_BYTES, PAGE_BYTES, SLOT_BYTES, SLOTS_BYTES, TWINS_AT, claims};
 
 /// More are no bad sectors, but a disk that is failing.
-const MOST_UNREADABLE: usize = 16;
+const MOST_UNREADABLE: usize = GAP_BYTES / PAGE_BYTES + 1;
 
 #[derive(Default)]
 pub struct Reading {
@@ -42,12 +42,25 @@ impl Reading {
 
     /// Whether an unreadable page may belong to a newer memo than any whole one.
     pub fn may_hide_a_later_save(&self) -> bool {
+        !self.hiding_slots().is_empty()
+    }
+
+    /// The same, even if every save has gone to a slot and its twin.
+    pub fn may_hide_both_twins(&self) -> bool {
+        let slots = self.hiding_slots();
+        slots.iter().any(|at| slots.contains(&(at + TWINS_AT)))
+    }
+
+    /// Where each such slot or twin begins.
+    fn hiding_slots(&self) -> Vec<usize> {
         let newest = Found::in_file(&self.bytes).newest().map(|it| it.sequence);
-        self.unreadable.iter().any(|&at| {
+        let hides = |&&at: &&usize| {
             let within = at % SLOT_BYTES;
             let is_part = |(sequence, length)| Some(sequence) > newest && within < length;
-            within == 0 || claims(&self.bytes[at - within..]).is_some_and(is_part)
-        })
+            !(SLOTS_BYTES..TWINS_AT).contains(&at)
+                && (within == 0 || claims(&self.bytes[at - within..]).is_some_and(is_part))
+        };
+        self.unreadable.iter().filter(hides).map(|at| at - at % SLOT_BYTES).collect()
     }
 }
 
@@ -72,12 +85,32 @@ mod tests {
 
     #[test]
     fn no_bad_sector_passes_an_older_memo_off_as_the_last() {
-        for bad in 0..FILE_BYTES / PAGE_BYTES {
+        for bad in 0..SLOTS_BYTES / PAGE_BYTES {
             let reading = read(|page| page == bad).unwrap();
             let found = Found::in_file(&reading.bytes).newest().unwrap().sequence;
             assert_eq!(found, if [32, 33].contains(&bad) { 3 } else { 4 });
             assert_eq!(reading.may_hide_a_later_save(), [0, 16, 32, 33, 48].contains(&bad));
         }
+    }
+
+    #[test]
+    fn no_bad_stretch_of_a_mebibyte_costs_a_save_that_has_a_twin() {
+        let mut file = read(|_| false).unwrap().bytes;
+        file.copy_within(..SLOTS_BYTES, TWINS_AT);
+        let read = |is_bad: &dyn Fn(usize) -> bool| {
+            Reading::by_pages(FILE_BYTES, |page, at| {
+                let at = usize::try_from(at).unwrap();
+                page.copy_from_slice(&file[at..at + PAGE_BYTES]);
+                if is_bad(at) { Err(()) } else { Ok(()) }
+            })
+        };
+        for first in (0..FILE_BYTES).step_by(PAGE_BYTES) {
+            let reading = read(&|at| (first..=first + GAP_BYTES).contains(&at)).unwrap();
+            let found = Found::in_file(&reading.bytes);
+            assert_eq!((found.newest().unwrap().sequence, found.slot()), (4, crate::Slot(2)));
+            assert!(!reading.may_hide_both_twins());
+        }
+        assert!(read(&|at| at % TWINS_AT == 2 * SLOT_BYTES).unwrap().may_hide_both_twins());
     }
 
     #[test]

@@ -1,10 +1,13 @@
 //! Each memo goes into another slot of the file, so that a torn write leaves the ones before.
 //!
 //! ```text
+//! file: four slots | 1 MiB of zeros | their twins
 //! slot: SHA-256 of the rest (32 bytes) | sequence (8) | length (4) | the memo     big-endian
 //! ```
 //!
-//! The memo is that of the whole slot with the highest sequence.
+//! The memo is that of the whole slot with the highest sequence. The driver writes each page to the slot
+//! and to its *twin*, so one stretch of damage never costs a save. Release 0.3.0 writes only the slots, and
+//! reads the twins as more of them.
 
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::{Buf, BufMut, Bytes};
@@ -13,7 +16,12 @@ use bytes::{Buf, BufMut, Bytes};
 pub(crate) const SLOT_BYTES: usize = 64 << 10;
 /// The last that is durable, the one that is being synced, the last that was written, and the next.
 pub(crate) const SLOTS: usize = 4;
-pub const FILE_BYTES: usize = SLOTS * SLOT_BYTES;
+pub const SLOTS_BYTES: usize = SLOTS * SLOT_BYTES;
+/// The longest stretch of damage that must cost nothing.
+pub(crate) const GAP_BYTES: usize = 1 << 20;
+pub const TWINS_AT: usize = SLOTS_BYTES + GAP_BYTES;
+pub const FILE_BYTES: usize = TWINS_AT + SLOTS_BYTES;
+const _: () = assert!(TWINS_AT.is_multiple_of(SLOTS_BYTES), "a twin has the number of its slot");
 pub const PAGE_BYTES: usize = twinvol_store::BLOCK_BYTES;
 const FIELD_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 
@@ -85,7 +93,8 @@ impl<'a> Found<'a> {
 }
 
 pub(crate) fn whole_slots(contents: &[u8]) -> impl Iterator<Item = Newest<'_>> {
-    contents.chunks(SLOT_BYTES).enumerate().filter_map(|(slot, bytes)| parse(Slot(slot), bytes))
+    let slots = (0..SLOTS).map(Slot).cycle().zip(contents.chunks(SLOT_BYTES));
+    slots.filter_map(|(slot, bytes)| parse(slot, bytes))
 }
 
 /// The sequence that a slot says it has, and how many bytes in all.

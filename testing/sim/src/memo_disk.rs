@@ -1,8 +1,9 @@
 //! The memo's file, in its real format, on a disk of its own that is as unhelpful as the store's.
+//! It has no twins, as in a file that could not be extended, since nothing here damages a synced slot.
 
 use bytes::Bytes;
 use fastrand::Rng;
-use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages};
+use twinvol_memo_file::{Found, PAGE_BYTES, Pages, SLOTS_BYTES};
 use twinvol_store::disk::{Disk, File, Op};
 
 use crate::disk::{Moment, SimDisk};
@@ -30,7 +31,7 @@ impl MemoDisk {
 
     /// As the cache has them.
     pub(crate) fn contents(&mut self) -> Bytes {
-        self.read(0, FILE_BYTES.min(self.0.pages() * PAGE_BYTES))
+        self.read(0, SLOTS_BYTES.min(self.0.pages() * PAGE_BYTES))
     }
 
     /// What a start would give the node.

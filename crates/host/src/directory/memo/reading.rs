@@ -33,7 +33,10 @@ pub(super) fn read(path: &Path) -> io::Result<Reading> {
 /// Whether a later save than the one that was found may lie in a page that could not be read.
 pub(super) fn may_lack_last_save(path: &Path, reading: &Reading) -> bool {
     let sequence = Found::in_file(&reading.bytes).newest().map(|it| it.sequence);
-    let vouches = |(stamp, sequence): (Stamp, u64)| stamp.is_untouched && stamp.is_by(sequence);
+    let vouches = |(stamp, sequence): (Stamp, u64)| {
+        let is_exact = !stamp.may_be_behind || !reading.may_hide_both_twins();
+        stamp.is_untouched && stamp.is_by(sequence) && is_exact
+    };
     reading.may_hide_a_later_save() && !Stamp::beside(path).zip(sequence).is_some_and(vouches)
 }
 
