@@ -1,6 +1,6 @@
 # K16: A restore goes unnoticed without birth times, or with a clock that is behind
 
-Status: open in part
+Status: fixed, but for a limit
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -17,6 +17,9 @@ Without birth times, the seal's time alone names the files. The proof of a clean
 
 A memo gives `MEMO_LOST` if its stamp names a later save ([K61](K61-a-flipped-bit-in-the-memo.md)). So it does if the stamp is older than its floor: a time of that file which was synced before the line named it. No power loss can take that back.
 
+Since 0.4.0 the stamp also names its own inode, which it leaves a second after a save, at each start's first save and at a stop ([two-syncs](../two-syncs.md)).
+A stamp that is put back then names another inode, whatever the clock says. `a_backup_whose_times_are_right_is_told_by_the_stamps_mark` shows it.
+
 ## What else was tried
 
 The first fix had no file handles, so a `chown` of a cleanly stopped node counted as a restore, against G53. It found only a clock that was 25 hours behind, since a power loss can take back a day of a file's times under `lazytime`.
@@ -24,13 +27,14 @@ Naming the memo's birth in the stamp misses a restore in place. Holding its time
 
 ## What it cannot do
 
-[N123](N123-a-backup-that-is-written-over-the-files.md)'s limit remains: both files are put back while the clock shows the time of their last save. That moment is 12 s wide. For a backup from 0.2.0, whose stamp has no floor, it is 25 hours.
+[N123](N123-a-backup-that-is-written-over-the-files.md)'s limit remains: both files are put back while the clock shows the time of their last save. It now also takes a crash within a second of the first save after the backup, or a disk with no room for a new inode. Only a new inode for every save would part that from a crash.
+A backup of 0.3.0 has no mark, and for it that moment is 12 s wide. For one from 0.2.0, whose stamp has no floor, it is 25 hours.
 A file system with neither birth times nor file handles cannot prove a clean stop. ext4 and XFS always have handles.
 
 ## Tests
 
 These fail without their part of the fix: `a_backup_is_recognised_on_a_file_system_without_birth_times`, `a_cold_backup_that_is_of_files_without_birth_times` and two that begin `a_backup_that_is_put_back_while_the_clock`. The attribute has no test.
-A third, `a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too`, is expected to fail.
+A third, `a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too`, builds a stamp of 0.3.0, and is expected to fail.
 
 ## Cost
 
