@@ -186,11 +186,12 @@ fn connect(socket: &Path) -> io::Result<UnixStream> {
 
 /// Waits for as long as it takes, unless the node says that the device's cache is stale.
 fn reopen(source: &Source) -> Result<UnixStream> {
+    let for_good = [Denial::Fenced, Denial::Forgotten].map(|it| it.to_string());
     loop {
         std::thread::sleep(RETRY);
         match open(source) {
             Ok((socket, _)) => return Ok(socket),
-            Err(Error::Refused { message, .. }) if message == Denial::Fenced.to_string() => {
+            Err(Error::Refused { message, .. }) if for_good.contains(&message) => {
                 bail!("the device was fenced, since the volume has changed under its cache")
             }
             Err(_) => {}

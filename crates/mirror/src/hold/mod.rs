@@ -2,6 +2,7 @@
 //! `layout` recognises a volume that only one host may use.
 
 mod cache;
+mod horizon;
 mod layout;
 mod state;
 

@@ -28,9 +28,14 @@ impl HoldPart {
         }
     }
 
-    pub(super) fn hear(&self, versions: &mut Versions, hold: &mut Hold) {
+    /// `was_level`: the sender has mirrored before.
+    pub(super) fn hear(&self, versions: &mut Versions, hold: &mut Hold, was_level: bool) {
         hold.learn(versions, Some(self.access), self.layout.as_deref());
+        if was_level && !versions.memo().had_volume() {
+            hold.may_have_forgotten(versions);
+        }
         if let Some(other) = versions.unknown_deposit(&self.deposit) {
+            hold.may_have_forgotten(versions);
             hold.keep_fences_of(versions, other);
             versions.await_memo();
         }
