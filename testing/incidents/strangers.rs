@@ -48,21 +48,27 @@ fn callers_from_many_addresses_do_not_displace_a_slow_one() {
     asked.and_then(|()| slow.read_exact(&mut [0])).expect("the crowd has displaced it");
 }
 
-/// Open: K55.
+/// K55.
 #[test]
-#[should_panic = "another user has read the volume"]
 fn plain_nbd_on_loopback_is_closed_to_other_users() {
     let pair = depot().nbd_over_tcp().start();
-    let mut read = pair.a.command("setpriv");
-    read.args([
-        "--reuid=65534",
-        "qemu-io",
-        "-r",
-        "-fraw",
-        "-cread 0 4k",
-        &pair.a.read_only_uri().to_string(),
-    ]);
-    assert_ne!(twinvol_rig::run(&mut read).code, Some(0), "another user has read the volume");
+    pair.a.run("snapshot", &["mon"]).ok();
+    let read_as = |user: &str, export: &str| {
+        let (mut read, uri) = (pair.a.command("setpriv"), pair.a.settings.nbd.export(export));
+        read.args(["--reuid", user, "qemu-io", "-r", "-fraw", "-cread 0 4k", &uri.to_string()]);
+        twinvol_rig::run(&mut read)
+    };
+    let by_id = format!("copy-{}", pair.a.status()["snapshots"][0]["id"].as_str().unwrap());
+    for export in ["", "depot.ro", "depot@now", "depot@mon", &by_id] {
+        let stranger = read_as("65534", export);
+        assert_ne!(stranger.code, Some(0), "another user has read the volume");
+        assert_mentions(&stranger.stderr, "nbd_insecure");
+        read_as("0", export).ok();
+    }
+    pair.a.run("set", &["nbd_insecure=true"]).ok();
+    read_as("65534", "depot.ro").ok();
+    pair.a.run("set", &["nbd_insecure=false"]).ok();
+    read_as("65534", "depot.ro").refused();
 }
 
 #[test]

@@ -78,6 +78,7 @@ impl EventLoop {
                 let config = settings.node_config(Duration::ZERO);
                 self.node.retune(now, &config);
                 self.link.set_periods(config.periods());
+                self.clients.set_open_to_all(settings.nbd_insecure);
                 self.waiter.set_busy_poll(settings.busy_poll);
                 self.stop.limit = config.periods().stop();
                 if let Some(machine) = &mut self.machine {

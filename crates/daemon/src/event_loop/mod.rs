@@ -142,6 +142,7 @@ impl EventLoop {
             clients: Clients::new(
                 parts.nbd_listener,
                 parts.nbd_tls.clone(),
+                settings.nbd_insecure,
                 registry,
                 &parts.apart,
                 waker.clone(),
