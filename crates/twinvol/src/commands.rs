@@ -280,6 +280,8 @@ pub(super) enum Command {
         #[arg(long, requires = "finish")]
         force: bool,
     },
+    /// Say what this release would stop on a node that has yet to be restarted; exit 0 if nothing
+    CheckUpgrade(Node),
     /// Write the man pages and the completions for bash, zsh and fish
     Manuals {
         /// Where to put them, such as /usr/local/share

@@ -31,6 +31,7 @@ mod set;
 mod settle;
 mod setup;
 mod snapshots;
+mod upgrade;
 mod version;
 
 use std::io::{self, ErrorKind, IsTerminal, Write};
@@ -126,6 +127,7 @@ fn run(command: Command) -> Result<()> {
         Command::Mount(args) => mount::mount(&args),
         Command::Unmount(args) => mount::unmount(&args.path),
         Command::Settle(args) => settle::settle(&args),
+        Command::CheckUpgrade(node) => upgrade::check(&node.directory()),
         Command::Manuals { share } => manual::write_all(&share),
         Command::Service(command) => service::run(command),
         Command::Operator(command) => operators::run(command),
