@@ -1,6 +1,6 @@
 # K21: Two programs pass for one holder
 
-Status: open in part
+Status: fixed
 Found by: a review of the known limits.
 
 ## How it showed
@@ -23,8 +23,12 @@ A hidden process that asks for no structured replies is known by its user.
 
 Its fence needs `hold --unfence`.
 
-## What is left
+## What was left in 0.3.0
 
 Two runs look alike. In one, a program opens a second connection, as `nbdcopy` does, or reconnects. In the other, a second program of that kind connects from the same host. The node gets the same bytes from the same address, and must let the first in.
 
 An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.
+
+## In 0.4.0
+
+Addresses, certificates and users name nobody: see [tickets](../tickets.md). Test: `no_program_passes_for_a_holder_at_the_same_address`. The test of the hidden `nbd-client` went with its code.

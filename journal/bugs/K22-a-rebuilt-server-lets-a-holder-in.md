@@ -1,6 +1,6 @@
 # K22: A rebuilt server lets an old holder back in
 
-Status: open
+Status: fixed
 Found by: a review of the known limits.
 
 ## How it showed
@@ -11,7 +11,7 @@ A client that took the hold in a cut comes back with its stale cache, after its 
 
 No disk that is left has heard of that client, or of that process.
 
-## What is left
+## What was left in 0.3.0
 
 No fix was tried. [N159](N159-a-rebuilt-server-lets-its-old-holder-in.md) covers a holder that the peer has seen. For the rest, two runs look alike:
 
@@ -22,6 +22,6 @@ The second run of each must be let in. To refuse all until an operator allows th
 
 An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.
 
-## Cost
+## In 0.4.0
 
-None, since nothing was changed.
+A rebuilt node knows no old ticket, and refuses the plain name to a process that is older than its run. So does a restored one. See [tickets](../tickets.md), which also says what a client without a ticket still risks. Tests: `a_holder_that_came_in_a_cut_does_not`, `a_rebuilt_server_refuses_a_ticket`, `a_ticket_outlasts_a_clean_disconnect`.

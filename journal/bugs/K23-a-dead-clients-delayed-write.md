@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: open in part
+Status: fixed
 Found by: a review of the known limits.
 
 ## How it showed
@@ -37,8 +37,12 @@ To spare the connections of one program would miss the kernel's client, which se
 
 Such a write takes a round trip and a few milliseconds more. So does the first write of a TCP client that was idle through 4,096 others or a reconnection of the nodes. If that client closes without waiting for the reply, its write is dropped. A follower's client that shares blocks with the leader's may be asked twice for one write, and can then wait 40 ms.
 
-## What is left
+## What was left in 0.3.0
 
 Behind a proxy, two runs look alike. In one, a client sends a write and dies, its successor writes, and the proxy then delivers the first write. In the other, the first client lives, and sends its write after the second. The node gets the same packets, and in the second run the write must land.
 
 An independent review found that this holds only for NBD as it is used here. A token for each attachment in the export's name would tell the runs apart, if a rebuilt server rejected old tokens, and a predecessor's session were revoked before its successor was let in. That was not built, so this is open.
+
+## In 0.4.0
+
+On an exclusive volume, another ticket opens only once the old connection is closed, and a later connection of the same ticket overtakes it: see [tickets](../tickets.md). On a shared volume the two runs still look alike, and that is a limit. Tests: `a_dead_clients_write_in_a_proxy`.

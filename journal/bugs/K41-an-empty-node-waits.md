@@ -20,3 +20,7 @@ The other half of K41 is that about 200 remembered clients keep new ones out. Th
 ## Cost
 
 None.
+
+## In 0.4.0
+
+The second half is fixed: [tickets](../tickets.md) never fill the list, and always get in. Tests: `remembered_clients_keep_no_ticket_out`, which replaces the expected failure, and `any_number_of_spent_tickets`.

@@ -1,6 +1,6 @@
 # T2: After an import, the peer drops sales before it has the copy
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the operator's tools.
 
 ## How it showed
@@ -19,8 +19,12 @@ Across an import whose copy is not whole here, a volume or replica becomes a cop
 
 `the_peer_keeps_each_sale_that_it_has_until_it_has_the_copy_that_an_import_left`.
 
-## What is left
+## What was left in 0.3.0
 
 A node that has not met its peer since its start does not know that peer's release. Two fixes were weighed, and neither was built. To refuse every such import would stop a depot from restoring a backup beside a dead peer. To refuse the later meeting would leave all new sales on one disk until the upgrade.
 
 A third was built, and passed its test: `experiments/remember-the-peers-release.patch` keeps the peer's release in a new file. It came after this release's formats were frozen. With it, a node that has never met an upgraded peer refuses to import over data, even if that peer is dead.
+
+## In 0.4.0
+
+All that was left needed a peer of 0.2.0, and [that is refused](../nothing-beside-0.2.0.md). Tests: `a_peer_of_0_2_0`, in `make test-rolling`.

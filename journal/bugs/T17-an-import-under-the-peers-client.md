@@ -1,6 +1,6 @@
 # T17: An import in a cut takes writes from under the peer's client
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the operator's tools.
 
 ## How it showed
@@ -22,3 +22,7 @@ A follower closes its clients when it learns of an import, and no merge crosses 
 ## Cost
 
 The other node's clients are disconnected, and an import in a cut needs a `resolve` if both sides wrote.
+
+## In 0.4.0
+
+All that was left needed a peer of 0.2.0, and [that is refused](../nothing-beside-0.2.0.md). Tests: `a_peer_of_0_2_0`, in `make test-rolling`.

@@ -1,6 +1,6 @@
 # T19: An older, unanswered write undoes an acknowledged trim
 
-Status: open in part
+Status: fixed
 Found by: an independent test that recorded clients under faults.
 
 ## How it showed
@@ -31,6 +31,10 @@ Marking every trim after a start was rejected: an `fstrim` in a cut would diverg
 
 A lone trim of holes may take a commit. If the peer has written elsewhere, this case now ends in a divergence, as write-zeroes does. 0.2.0 skips the note and the new part of the hello.
 
-## What is left
+## What was left in 0.3.0
 
 A peer of 0.2.0 does not name its writes in doubt.
+
+## In 0.4.0
+
+All that was left needed a peer of 0.2.0, and [that is refused](../nothing-beside-0.2.0.md). Tests: `a_peer_of_0_2_0`, in `make test-rolling`.

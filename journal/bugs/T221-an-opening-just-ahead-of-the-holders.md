@@ -1,6 +1,6 @@
 # T221: An opening is refused just as the holder returns
 
-Status: open
+Status: fixed
 Found by: the simulator, in seed 19000420000660 `--holds`. 8f0492bf does the same.
 
 ## How it shows
@@ -16,6 +16,6 @@ So the refusal was right in its moment, and the oracle may be too strict. No cha
 
 All three must be decided in one turn.
 
-## Test
+## In 0.4.0
 
-The story `an-opening-is-refused-as-the-holder-returns` has a `known` line. It fails with 11 of 64 seeds.
+A returning holder's opening is judged first, since the others' answers depend on it. Test: `an-opening-is-refused-as-the-holder-returns`, which has lost its `known` line.

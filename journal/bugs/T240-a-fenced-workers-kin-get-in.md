@@ -1,6 +1,6 @@
 # T240: A fenced worker's parent and siblings pass the fence
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the clients.
 
 ## How it showed
@@ -30,3 +30,7 @@ Without the session, a fenced daemon would keep out every other daemon, since th
 ## Cost
 
 Orphans of two programs in one session share a fence, which is open as [T248](T248-a-new-nbdkit-inherits-a-fence.md). A few reads of `/proc` for each fenced process at each opening. As before, a fence ends with its process, and an orphan that begins a session of its own passes for another program.
+
+## In 0.4.0
+
+Sessions and adopters no longer count. While a fenced process lives, any forked newcomer needs a ticket: see [tickets](../tickets.md).

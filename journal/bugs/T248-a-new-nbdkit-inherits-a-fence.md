@@ -1,6 +1,6 @@
 # T248: A new nbdkit inherits another's fence
 
-Status: open
+Status: fixed
 Found by: an independent test of the fixes to fences and backups.
 
 ## How it showed
@@ -15,10 +15,6 @@ The fix of [T240](T240-a-fenced-workers-kin-get-in.md) caused it. That takes dae
 
 The daemon in T240's test called `setsid`.
 
-## Why it stays
+## In 0.4.0
 
-By adopter and session, the two look like orphaned workers of one program. No fix was tried, for lack of time. T240's fix stays, since that bug lost a sale.
-
-## Test
-
-`a_new_nbdkit_inherits_no_fence_from_another` is expected to fail.
+The second nbdkit looks exactly like a fenced program's orphan (T240), so both are refused, with a message that says why, and it opens with a ticket. See [tickets](../tickets.md). Test: `a_new_nbdkit_with_a_ticket_inherits_no_fence`.

@@ -1,6 +1,6 @@
 # T85: A write that sat through a pause undoes a trim of its hole
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the fixes for T3 and T19.
 
 ## How it showed
@@ -30,3 +30,7 @@ Nothing. To leave it to the leader would miss a node that has only trimmed holes
 ## Cost
 
 A new part of the hello, which 0.2.0 skips. After an `fstrim` in a cut, a write that sat through a pause on the other node may fail wherever it is.
+
+## In 0.4.0
+
+All that was left needed a peer of 0.2.0, and [that is refused](../nothing-beside-0.2.0.md). Tests: `a_peer_of_0_2_0`, in `make test-rolling`.
