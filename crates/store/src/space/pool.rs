@@ -243,7 +243,7 @@ impl Pool {
             Kind::Growth { is_least: true } => {
                 (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true)
             }
-            Kind::Growth { is_least: false } => self.cautious = Some(now + 4 * RETRY_AFTER),
+            Kind::Growth { is_least: false } => self.be_cautious(now),
             Kind::Release { is_intact, unit_bytes, .. } => {
                 self.punch_pause = (2 * self.punch_pause).max(PUNCH_AGAIN_AFTER);
                 (self.can_punch, self.next_punch) = (false, now + self.punch_pause);
@@ -261,6 +261,11 @@ impl Pool {
             }
         }
         false
+    }
+
+    /// For a while, it asks for no more than the least that it needs.
+    pub(super) fn be_cautious(&mut self, now: Duration) {
+        self.cautious = Some(now + 4 * RETRY_AFTER);
     }
 
     pub(super) fn hear_of_room(&mut self) {
