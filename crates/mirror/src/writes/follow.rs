@@ -78,6 +78,7 @@ impl Writes {
             Applied {
                 wait: Wait::new(versions.ticket(), place),
                 write_number,
+                is_untold: false,
                 mirrored_at: Some(now),
                 write,
             },
