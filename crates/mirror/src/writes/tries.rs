@@ -7,15 +7,18 @@
 //!
 //! A volume has a try if its history has that try's write number. The write's own node knows the write number if it
 //! has applied the write, and otherwise finds it among the receipts in the peer's next hello.
+//!
+//! A history forgets. So at each meeting a try gains a *witness*: a recent write that came after it, and
+//! counts as one more try. If even that is forgotten, nobody can tell, and the write fails.
 
-use twinvol_history::{Tip, WriteNumber};
+use twinvol_history::{History, Tip, WriteNumber};
 
 use crate::meeting::Met;
 use crate::verdict::Verdict;
 use crate::versions::Versions;
 
-/// No write is awaited through nearly so many cuts.
-const MAX_TRIES: usize = 32;
+/// The oldest are in the most volumes, and the newest are the last to be forgotten.
+const KEPT_AT_EACH_END: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Tries {
@@ -50,9 +53,18 @@ impl Tries {
         &self.write_numbers
     }
 
+    fn all(&self) -> impl Iterator<Item = WriteNumber> + '_ {
+        self.write_numbers.write_numbers().chain(self.write_number)
+    }
+
     pub(super) fn has_taken_effect(&self, versions: &Versions) -> bool {
-        let mut write_numbers = self.write_numbers.write_numbers().chain(self.write_number);
-        write_numbers.any(|write_number| versions.history().has(versions.tip(), write_number))
+        self.all().any(|write_number| versions.history().has(versions.tip(), write_number))
+    }
+
+    /// To apply it could undo a newer write, and to leave it out could lose it.
+    pub(super) fn is_beyond_proof(&self, history: &History, volume: &Tip) -> bool {
+        self.all().any(|it| may_have(history, volume, it))
+            && !self.all().any(|it| history.has(volume, it))
     }
 
     /// A session begins. Only the tries count that are in the volume which serves from now on. Another
@@ -72,11 +84,69 @@ impl Tries {
         let last = receipt.or(self.write_number.take().filter(is_ours_alone));
         let serves =
             if let Verdict::Follow(_) = met.verdict { &met.peers_tip } else { versions.tip() };
-        let write_numbers = self
-            .write_numbers
-            .write_numbers()
-            .chain(last)
-            .filter(|&write_number| has(serves, write_number));
-        self.write_numbers = write_numbers.take(MAX_TRIES).collect();
+        self.write_numbers = self.write_numbers.write_numbers().chain(last).collect();
+        self.carry_over(versions.history(), serves);
+    }
+
+    /// Keeps the tries that `volume` may have, and adds a witness of those that it is known to have.
+    fn carry_over(&mut self, history: &History, volume: &Tip) {
+        let tries = self.write_numbers.write_numbers();
+        let mut kept = Vec::from_iter(tries.filter(|&it| may_have(history, volume, it)));
+        // In a try's own generation, it would take that one's place.
+        let is_witness = |later: &WriteNumber| {
+            kept.iter().all(|it| it.generation != later.generation)
+                && kept.iter().any(|&it| history.has(&Tip::from_iter([*later]), it))
+        };
+        kept.extend(volume.write_numbers().rfind(is_witness));
+        if kept.len() > 2 * KEPT_AT_EACH_END {
+            kept.drain(KEPT_AT_EACH_END..kept.len() - KEPT_AT_EACH_END);
+        }
+        self.write_numbers = kept.into_iter().collect();
+    }
+}
+
+fn may_have(history: &History, volume: &Tip, write: WriteNumber) -> bool {
+    history.surely_lacked(volume, &Tip::from_iter([write])).is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use twinvol_history::{Generation, GenerationId};
+
+    use super::*;
+
+    /// A write in a new generation after `parents`, in a history that has room for four.
+    fn write_after(history: &mut History, parents: &Tip) -> Tip {
+        let id = GenerationId { depth: history.next_depth(), random: 0 };
+        let (parents, node, writer) = (parents.clone(), None, None);
+        history.insert(&Generation { id, parents, node, writer, began_unix_seconds: 0 });
+        history.trim(4, &Tip::default());
+        Tip::from_iter([WriteNumber { generation: id, count: 1 }])
+    }
+
+    #[test]
+    fn a_try_that_the_history_has_forgotten_is_not_taken_for_one_that_was_lost() {
+        let mut history = History::default();
+        let mut volume = write_after(&mut history, &Tip::default());
+        let [mut met, mut unmet] = [(); 2].map(|()| Tries::of(volume.clone()));
+        for _ in 0..100 {
+            volume = write_after(&mut history, &volume);
+            met.carry_over(&history, &volume);
+        }
+        unmet.carry_over(&history, &volume);
+        assert!(met.all().any(|it| history.has(&volume, it)));
+        assert!(!met.is_beyond_proof(&history, &volume));
+        assert!(unmet.is_beyond_proof(&history, &volume));
+    }
+
+    #[test]
+    fn a_try_that_the_volume_lacks_is_forgotten() {
+        let mut history = History::default();
+        let base = write_after(&mut history, &Tip::default());
+        let mut tries = Tries::of(write_after(&mut history, &base));
+        let volume = write_after(&mut history, &base);
+        assert!(!tries.is_beyond_proof(&history, &volume));
+        tries.carry_over(&history, &volume);
+        assert!(tries.write_numbers().is_empty());
     }
 }

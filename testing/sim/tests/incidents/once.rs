@@ -259,3 +259,36 @@ fn a_long_trim_on_the_loser_of_a_merge_spares_what_was_written_since() {
     pair.heal_until(State::Connected);
     assert_eq!([1, 2, 29].map(|block| pair.read(A, block)), [sale, 0, 0]);
 }
+
+/// A has applied its guest's write, and overwritten it. Its history then gains a generation in each of many
+/// links, none of which lasts until the next try arrives.
+#[test]
+fn a_write_whose_first_try_is_older_than_the_history_takes_effect_once() {
+    let mut setup = Setup::new(1, Layout::dense(32));
+    setup.config.history_generations = 8;
+    let mut pair = Pair::level_with(setup);
+    pair.fail_disk(B, Some(0));
+    (0..2).for_each(|_| _ = pair.write(B, 0));
+    // So that nothing else has a reason to remember its generation.
+    for _ in 0..20 {
+        pair.write(A, 0);
+        pair.kill(A);
+        pair.start(A);
+        pair.run_for(millis(200));
+    }
+    let interrupted = pair.begin_write(B, 1);
+    pair.block_towards(B, true);
+    pair.run_for(millis(10));
+    let newer = pair.write(A, 1);
+    pair.narrow_towards(A, millis(40));
+    pair.heal_link();
+    for _ in 0..30 {
+        pair.kill(A);
+        pair.start(A);
+        pair.begin_write(A, 2);
+        pair.until(|world| world.node(A).unwrap().writes_in_flight() > 0);
+        pair.run_for(millis(10));
+    }
+    pair.wait_for(interrupted).unwrap();
+    assert_eq!(pair.read(A, 1), newer, "it took effect twice");
+}
