@@ -308,7 +308,6 @@ fn a_ninth_decision_outlasts_the_daemon_too() {
 }
 
 #[test]
-#[should_panic(expected = "expected one evict")]
 fn decisions_beyond_the_memos_room_outlast_the_daemon_too() {
     decide_with_nowhere_to_log(240);
 }
@@ -336,6 +335,47 @@ fn decide_with_nowhere_to_log(settings: u8) {
     let audit = settled(&pair.a);
     assert_one(&audit, "evict", json!({ "asker": root_for("alice", "a") }));
     assert_one(&audit, "setting", json!({ "new": "1%" }));
+}
+
+/// K33.
+#[test]
+fn with_nowhere_to_log_each_decision_outlasts_the_daemon_or_is_refused() {
+    let pair = Servers::start(depot().config("access = 'exclusive'"));
+    let (log, aside) = (log_file(&pair.a), pair.a.settings.dir.join("aside"));
+    settled(&pair.a);
+    fs::rename(&log, &aside).unwrap();
+    fs::create_dir(&log).unwrap();
+    pair.fail_disk(Side::A);
+    let is_obeyed = |verb: &str, words: &[&str]| {
+        let run = pair.a.run(verb, words);
+        let is_refused = run.stderr.contains("the audit log cannot be written, and too much");
+        if !is_refused {
+            run.ok();
+        }
+        !is_refused
+    };
+    let set = |mib: &usize| is_obeyed("set", &[&format!("reserve={mib}MiB")]);
+    let settings = (1..200).take_while(set).count();
+    let release = |_: &usize| {
+        let mut holder = pair.a.client();
+        Record::default().try_write(&mut holder, 0..1).unwrap();
+        let is_released = is_obeyed("hold", &["--release", "--yes"]);
+        is_released && is_obeyed("hold", &["--unfence", "--yes"])
+    };
+    let releases = (0..100).take_while(release).count();
+    assert!(
+        (30..199).contains(&settings) && (2..100).contains(&releases),
+        "{settings}, {releases}"
+    );
+
+    pair.a.kill();
+    pair.fit_new_disk(Side::A);
+    fs::remove_dir(&log).unwrap();
+    fs::rename(&aside, &log).unwrap();
+    pair.a.start();
+    let audit = settled(&pair.a);
+    assert_eq!(all(&audit, "setting").len(), settings);
+    assert!((releases..=releases + 1).contains(&all(&audit, "evict").len()));
 }
 
 #[test]

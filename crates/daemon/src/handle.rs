@@ -54,6 +54,7 @@ pub(super) enum Call {
     SetRoutes(Routes),
     SetMachine(Option<Box<Machine>>),
     SetCertificates(Option<Certificates>),
+    CanRecordSettings(Vec<Act>, Sender<bool>),
     AuditSetting(Box<Act>),
     /// The link's port at this place in `listen` has been opened.
     Listen(usize, Socket),

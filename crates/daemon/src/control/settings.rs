@@ -12,7 +12,7 @@ use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys, is_abridged};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::settings::Settings;
-use twinvol_mirror::{Act, Asker};
+use twinvol_mirror::{Act, Asker, Refusal};
 
 use crate::handle::{Call, Handle};
 use crate::link::Routes;
@@ -31,7 +31,7 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
     handle.set_credentials(Credentials::with_door(&key, &settings.trusted_keys, door)?)?;
 
     // The keys are in effect, even if the rest is refused.
-    let outcome = take_up(&in_effect.0, &settings, handle, roster);
+    let outcome = take_up(&in_effect.0, &settings, handle, roster, asker);
     let settings = match outcome {
         Ok(()) => settings,
         Err(_) => {
@@ -44,13 +44,19 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
     audit_changes(handle, &old, new, asker).and(outcome)
 }
 
+fn changes(old: &Values, new: &Values, asker: Option<&Asker>) -> Vec<Act> {
+    let change = |key: String| {
+        let [old, new] = abridge([old, new].map(|it| it.get(&key).map(String::as_str)));
+        Act::Setting { asker: asker.cloned(), key, old, new }
+    };
+    changed_keys(old, new).into_iter().map(change).collect()
+}
+
 fn audit_changes(handle: &Handle, old: &Values, new: Values, asker: Option<&Asker>) -> Result<()> {
     if *old == new {
         return Ok(());
     }
-    for key in changed_keys(old, &new) {
-        let [old, new] = abridge([old, &new].map(|it| it.get(&key).map(String::as_str)));
-        let act = Act::Setting { asker: asker.cloned(), key, old, new };
+    for act in changes(old, &new, asker) {
         handle.tell(Call::AuditSetting(act.into()));
     }
     handle.call(Call::AwaitLog).wait()?;
@@ -89,14 +95,23 @@ pub(crate) fn audit_changes_since_last_run(handle: &Handle) -> Result<()> {
 }
 
 /// All or none.
-fn take_up(old: &Settings, new: &Settings, handle: &Handle, roster: &Roster) -> Result<()> {
+fn take_up(
+    old: &Settings,
+    new: &Settings,
+    handle: &Handle,
+    roster: &Roster,
+    asker: Option<&Asker>,
+) -> Result<()> {
     let but_keys = |it: &Settings| {
         Settings { trusted_keys: Vec::new(), operators: Vec::new(), ..it.clone() }.values()
     };
-    if but_keys(old)? == but_keys(new)? {
+    let acts = changes(&but_keys(old)?, &but_keys(new)?, asker);
+    if acts.is_empty() {
         return Ok(());
     }
     ensure!(old.identity() == new.identity(), "volume, node and size cannot be changed");
+    let can_record = handle.call(|answer| Call::CanRecordSettings(acts, answer)).wait()?;
+    ensure!(can_record, Refusal::AuditBacklog);
     let routes =
         (old.peer != new.peer).then(|| Routes::to(&new.peer, &handle.waker)).transpose()?;
     let scrub_rate = new.node_config(Duration::ZERO).scrub_bytes_per_second;

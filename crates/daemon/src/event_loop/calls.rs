@@ -57,6 +57,11 @@ impl EventLoop {
             Call::Report(answer) => self.askers.push((self.now(), Asker::Once(answer))),
             Call::Subscribe(reader) => self.askers.push((self.now(), Asker::Reader(reader))),
             Call::Witness(answer) => drop(answer.send(self.node.witness())),
+            Call::Service(crate::service::ServiceCall::Ask(.., answer))
+                if !self.node.can_record_decision() =>
+            {
+                drop(answer.send(Err(twinvol_mirror::Refusal::AuditBacklog.into())))
+            }
             Call::Service(call) => self.service.take_call(now, call),
             Call::AwaitLog(answer) => self.observers.await_log(answer),
             Call::Command(command, asker, answer) => {
@@ -96,6 +101,9 @@ impl EventLoop {
                 *self.node.share() = Default::default();
             }
             Call::SetCertificates(certificates) => self.clients.set_certificates(certificates),
+            Call::CanRecordSettings(acts, answer) => {
+                let _the_caller_has_left = answer.send(self.node.can_record_settings(acts));
+            }
             Call::AuditSetting(act) => self.node.audit_setting(*act),
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");

@@ -21,13 +21,26 @@ impl Node {
         self.parts.out.goes_on = true;
     }
 
+    /// If not, the driver must refuse an operator's order to the service.
+    pub fn can_record_decision(&self) -> bool {
+        self.parts.versions.can_record_decision()
+    }
+
+    /// If not, the driver must refuse those changes.
+    pub fn can_record_settings(&self, mut acts: Vec<Act>) -> bool {
+        acts.iter_mut().for_each(|act| self.sign_setting(act));
+        self.parts.versions.can_record_settings(acts)
+    }
+
     pub fn audit_setting(&mut self, mut act: Act) {
-        let Act::Setting { asker, .. } = &mut act else {
-            panic!("all other acts are the node's own")
-        };
-        asker.iter_mut().for_each(|it| it.node.clone_from(&self.identity().node));
+        self.sign_setting(&mut act);
         self.parts.versions.audit(act);
         self.parts.out.goes_on = true;
+    }
+
+    fn sign_setting(&self, act: &mut Act) {
+        let Act::Setting { asker, .. } = act else { panic!("all other acts are the node's own") };
+        asker.iter_mut().for_each(|it| it.node.clone_from(&self.identity().node));
     }
 
     pub fn scrub_progress(&self) -> ScrubProgress {
