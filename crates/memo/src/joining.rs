@@ -216,6 +216,11 @@ impl Memo {
         self.is_older_than(note) && !self.has_parted_from(note)
     }
 
+    /// The same, or that note is this memo's own.
+    pub fn is_form_of(&self, note: &Memo) -> bool {
+        !note.is_older_than(self) && !self.has_parted_from(note)
+    }
+
     /// Nothing shows which of the two is this node's own past, so neither may end an alarm or a fence.
     fn with_all_that_is_owed_by(mut self, note: Memo) -> Memo {
         self.add_to_watermarks(&note.watermark);

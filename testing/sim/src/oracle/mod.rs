@@ -228,6 +228,8 @@ pub(crate) struct Oracle {
     nodes: [Watched; 2],
     holds: [holds::Holds; 2],
     memo_outages: [knowledge::Outage; 2],
+    /// See [`World::allow_possible_loss`](crate::World::allow_possible_loss).
+    pub(crate) allows_possible_loss: bool,
     link: Link,
     since_level: SinceLevel,
     /// The last few acknowledgements that each followed the one before; see `confirm`.
@@ -297,6 +299,7 @@ impl Oracle {
             nodes: [new(), new()],
             holds: Default::default(),
             memo_outages: Default::default(),
+            allows_possible_loss: false,
             link: Link::default(),
             since_level: SinceLevel::default(),
             rounds: [0; 4],

@@ -930,14 +930,67 @@ fn a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss() {
     restart_after_a_long_outage_of_the_memo(5, |pair| pair.kill(B));
 }
 
-/// What is left of K29.
+/// K29. No record can name that save, so the loss is possible, but nothing stops.
 #[test]
-#[should_panic(expected = "B is outdated, but nobody replaced a disk")]
-fn a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_no_loss() {
-    (0..16).for_each(|seed| restart_after_a_long_outage_of_the_memo(seed, |it| it.lose_power(B)));
+fn a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_at_most_a_possible_loss() {
+    let is_reported = |&seed: &u64| {
+        let mut pair = restart_after_a_long_outage_of_the_memo(seed, |pair| {
+            pair.allow_possible_loss();
+            pair.lose_power(B);
+        });
+        pair.write(B, 1);
+        restart_beside_hung_memo(&mut pair, B);
+        ends_level_without_a_loss(&mut pair);
+        !pair.status(B).possible_losses.is_empty()
+    };
+    assert!((0..16).filter(is_reported).count() > 0, "no memo has kept such a save");
 }
 
-fn restart_after_a_long_outage_of_the_memo(seed: u64, crash: fn(&mut Pair)) {
+/// K29. That disk has only fetched the writes that the memo names, on either node.
+#[test]
+fn a_memo_that_keeps_any_save_of_its_outage_beside_a_new_disk_is_at_most_a_possible_loss() {
+    for (seed, side) in (0..8).zip([B, A].into_iter().cycle()) {
+        let mut pair = filled_pair(seed);
+        pair.allow_possible_loss();
+        pair.separate();
+        pair.hang_memos_syncs(side, true);
+        sell_on(&mut pair, 100);
+        if side == A {
+            ends_level_without_a_loss(&mut pair);
+            pair.separate();
+        }
+        pair.hang_memo(side, true);
+        sell_on(&mut pair, 4200);
+        ends_level_without_a_loss(&mut pair);
+        pair.set_memo_goes_too(false);
+        pair.break_disk(side);
+        pair.write(side.peer(), 1);
+        assert!(pair.attach(side, true));
+        for _ in 0..3 {
+            ends_level_without_a_loss(&mut pair);
+            restart_beside_hung_memo(&mut pair, side);
+        }
+    }
+}
+
+/// What is left of K29: the disk that knew of the outage has gone too.
+#[test]
+#[should_panic(expected = "left: [[Loss")]
+fn a_memo_that_was_long_out_is_no_certain_loss_if_the_data_disk_dies_with_the_power() {
+    let mut pair = filled_pair(5);
+    pair.separate();
+    (1..4).for_each(|block| _ = pair.write(B, block));
+    pair.hang_memo(B, true);
+    sell_on(&mut pair, 4200);
+    ends_level_without_a_loss(&mut pair);
+    pair.set_memo_goes_too(false);
+    pair.lose_power(B);
+    pair.empty_disk(B);
+    pair.start(B);
+    ends_level_without_a_loss(&mut pair);
+}
+
+fn restart_after_a_long_outage_of_the_memo(seed: u64, crash: fn(&mut Pair)) -> Pair {
     let mut setup = twinvol_sim::Setup::new(seed, twinvol_sim::Layout::dense(32));
     setup.config.pins_in_list = 64;
     let mut pair = crate::filled_with(setup);
@@ -949,6 +1002,7 @@ fn restart_after_a_long_outage_of_the_memo(seed: u64, crash: fn(&mut Pair)) {
     crash(&mut pair);
     pair.start(B);
     pair.run_for(millis(100));
+    pair
 }
 
 fn restart_beside_hung_memo(pair: &mut Pair, side: Side) {

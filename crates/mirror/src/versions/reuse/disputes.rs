@@ -422,14 +422,18 @@ impl Versions {
     }
 
     /// A store has been opened, and may have another life's writes under the numbers that a memo names.
-    pub(crate) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
+    /// If that memo's disk `was_out`, a pin that is missing proves nothing.
+    pub(crate) fn check_unsent_against_disk(&mut self, unsent: &[Unsent], was_out: bool) {
         for it in unsent {
             let Unsent { write, digest: Some(digest), .. } = *it else { continue };
             let is_last = unsent.iter().all(|other| {
                 other.write.generation != write.generation || other.write.count <= write.count
             });
             let is_due = is_last && write.count > 1 && self.history.has(self.tip(), write);
-            let by_pins = || self.vouches(write, digest).or((!it.is_sent()).then_some(false));
+            let by_pins = || {
+                let verdict = self.vouches(write, digest).or((!it.is_sent()).then_some(false));
+                verdict.filter(|&agrees| agrees || !was_out)
+            };
             match is_on(it, self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
                 Some(false) => self.memo_mut().miss(it),
                 // The memo's disk may go on failing.
@@ -443,12 +447,15 @@ impl Versions {
     }
 
     /// The same for the peer's writes that a memo has only heard of. This disk may have fetched others.
-    pub(crate) fn check_heard_against_disk(&mut self, heard: &[Unsent]) {
+    pub(crate) fn check_heard_against_disk(&mut self, heard: &[Unsent], was_out: bool) {
         for it in heard {
             let agrees = is_on(it, self.trails.get(it.write.generation));
             let differs = agrees.or_else(|| self.vouches(it.write, it.digest?)) == Some(false);
             if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
-                self.memo_mut().miss_heard(it);
+                match it.digest.filter(|_| was_out && agrees.is_none()) {
+                    Some(digest) => self.memo_mut().may_miss(it.write, digest),
+                    None => self.memo_mut().miss_heard(it),
+                }
             }
         }
     }
