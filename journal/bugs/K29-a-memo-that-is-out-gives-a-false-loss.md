@@ -28,5 +28,9 @@ Each save is hashed once more. The store has a note that 0.2.0 ignores.
 ## What is left
 
 Through errors or a power loss, a failing disk may keep any save from the middle of its outage, which no bounded record can name. R9 has that argument, and the false reports that follow from a restored memo.
-`a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_no_loss` is expected to fail.
+So since 0.4.0 the store has a note from when the memo is late until it has caught up. Beside that note, a memo of the same line whose write has no digest and no pin is a *possible* loss, and the node is not outdated.
+A digest that differs is still a loss. Two tests that end in `is_at_most_a_possible_loss` show it.
+
+If the data disk dies with the power, the note goes too. The peer then disowns the memo's write, which gives a certain loss. It would have to be told of the outage, and answer a question in three ways.
+`a_memo_that_was_long_out_is_no_certain_loss_if_the_data_disk_dies_with_the_power` is expected to fail.
 Two stalls and a kill ([N179](N179-a-stall-within-the-stamp.md)), or a `chown` of the memo and its stamp after a crash, are forms of [K30](K30-a-chown-after-a-crash.md).

@@ -1,6 +1,6 @@
 # K33: Audit entries go with the daemon while the log and the data disk are out
 
-Status: open in part
+Status: fixed, but for a limit
 Found by: a review of the records (N61).
 
 ## How it showed
@@ -14,12 +14,20 @@ The memo carried only resolves and releases.
 ## Fix
 
 While the disk is out, the memo also carries other decisions and losses, within the same 8 KiB. At first that room held only eight entries, however short. It is now counted in bytes.
-Further ones, and cuts, still go with the daemon. More room needs another format of the memo's file. Refusing a further decision could keep a depot from selling.
+Further ones still went with the daemon, since refusing them could keep a depot from selling.
+
+Since 0.4.0 they are refused, in two steps. Settings and the node's own entries may take 6 KiB. The other 2 KiB are for `hold`, `accept` and orders to the service, so no backlog of
+other entries can keep a depot from selling. Changes of keys are never refused, since a revocation must not wait.
+To refuse at that size beside a working data disk too was weighed. It would stop nightly snapshots within weeks, for entries that are safe on that disk.
+
+## What it cannot do
+
+Entries beyond that room, from before the data disk failed, are on that disk only. Cuts, and what the node cannot refuse, still go with the daemon once the room is used.
 
 ## Test
 
 `decisions_outlast_the_daemon_while_neither_the_log_nor_the_data_disk_can_be_written` failed before.
-So did `a_ninth_decision_outlasts_the_daemon_too`. `decisions_beyond_the_memos_room_outlast_the_daemon_too` is expected to fail.
+So did `a_ninth_decision_outlasts_the_daemon_too`. So did `decisions_beyond_the_memos_room_outlast_the_daemon_too`. `with_nowhere_to_log_each_decision_outlasts_the_daemon_or_is_refused` has both refusals.
 
 ## Cost
 
