@@ -1,0 +1,11 @@
+# The service's tests in 0.4.0
+
+| Test | Why it changed | What replaces it |
+|---|---|---|
+| The simulator's judge: "has woken after a takeover, hears that, and sells on", twice, and "has served for longer" | [The rule](../two-sellers.md) counts writes, and not time | "stops, though it has sold more than its peer", and "hears a seller that has sold more, and sells on". Both allow four writes for those in flight |
+| `a_seller_that_wakes_makes_way_for_a_peer_that_tells_no_seniority`, `a_woken_seller_makes_way_for_an_old_runner_that_it_hears_late`, and one half of `a_standby_that_boots_in_a_cut_hears_that_its_peer_serves_whatever_its_release` | They modelled 0.2.0's runner, beside which nothing runs | The other half stays. Installed, `beside_the_last_runner` has the real runner of 0.3.0 |
+| `a_clock_that_is_set_is_no_outage` | No clock is read | Nothing |
+| `only_a_sellers_question_for_this_address_tells_a_seniority` | The frame has changed | The same name, on a real interface, and the three tests of `arp.rs` |
+| T26's script with a second restart | It expects the seller with the shorter run to stop | `restarts_of_its_daemon_do_not_stop_the_seller_that_has_written_more` |
+| Installed: `frozen_in_a_cut`, `suspended_in_a_cut`, `frozen_in_two_cuts` | The audited reason has other words | The new words. The same node must stop |
+| Installed: `simple_crash_loop`, `halt_in_a_start`, `the_peer_sets_nothing`, `stop_after_killed_runner`, `frozen_in_two_cuts` | A `service set` that takes a unit away now asks | It gets `--yes` |
