@@ -3,8 +3,8 @@
 //! Whether another machine has it is asked by ARP, which no firewall drops. `arping` takes a whole second
 //! for that, which a move cannot spare.
 //!
-//! A seller's question has its seniority where the frame's padding would be. Without their link, two
-//! sellers have no other way to learn which is the later. Between two runs, it reserves the address there.
+//! Each question is sent from no address, as is usual for a probe, and also from the machine's own, since
+//! a switch that inspects ARP may drop the first kind.
 
 use std::fmt;
 use std::io::Read;
@@ -27,18 +27,13 @@ use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use socket2::{Domain, Socket, Type};
 use twinvol_service::runner::{Probe, SELLERS_PROBE_INTERVAL};
 
+use crate::arp::{self, ARP, Card, Frame, Message, Standing};
+
 /// A probe asks this many times, and waits this long for each answer.
 const QUESTIONS: u32 = 3;
 const ANSWER_TIME: Duration = Duration::from_millis(60);
 const SILENCE_HOLDS: Duration = Duration::from_secs(1);
-
-/// The type of frame, and then that it maps IPv4 addresses to Ethernet's.
-const ARP: [u8; 8] = [8, 6, 0, 1, 8, 0, 6, 4];
-const REQUEST: [u8; 2] = [0, 1];
-const FRAME_BYTES: usize = 42;
-/// It is followed by the milliseconds, as a big-endian `u64`, and by 1 if that seller is still starting.
-const SENIORITY: [u8; 8] = *b"twinvol1";
-const RESERVED: [u8; 8] = *b"twinvolR";
+const LONGEST_FRAME: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -48,13 +43,6 @@ pub struct Address {
 
 /// When a probe ended that nobody had answered.
 pub(crate) struct Silence(Instant);
-
-/// What a seller says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Standing {
-    pub(crate) seniority: Duration,
-    pub(crate) is_starting: bool,
-}
 
 /// Hears the questions of another seller.
 pub(crate) struct Rival {
@@ -76,40 +64,24 @@ impl Rival {
 
     /// Does not wait.
     pub(crate) fn listen(&mut self) {
-        let (began, mut frame) = (Instant::now(), [0; 64]);
+        let (began, mut bytes) = (Instant::now(), [0; LONGEST_FRAME]);
         while began.elapsed() < ANSWER_TIME
-            && let Ok(bytes) = self.socket.read(&mut frame)
+            && let Ok(length) = self.socket.read(&mut bytes)
         {
-            let told = standing_in(&frame[..bytes], self.ip).filter(|_| is_foreign(&frame));
-            self.heard = told.map(|it| (it, began)).or(self.heard);
-            if marked(&frame[..bytes], self.ip, RESERVED).is_some() && is_foreign(&frame) {
-                self.reserved_at = Some(began);
+            let frame = Frame::parse(&bytes[..length]).filter(|it| it.target == self.ip);
+            match frame.and_then(|it| it.message.filter(|_| is_foreign(it.card))) {
+                Some(Message::Sells(standing)) => self.heard = Some((standing, began)),
+                Some(Message::Reserves) => self.reserved_at = Some(began),
+                None => {}
             }
         }
     }
 }
 
-fn padding(standing: Standing) -> Vec<u8> {
-    let millis = u64::try_from(standing.seniority.as_millis()).unwrap_or(u64::MAX);
-    [&SENIORITY[..], &millis.to_be_bytes(), &[standing.is_starting.into()]].concat()
-}
-
-/// What follows `mark` in a question for `ip`.
-fn marked(frame: &[u8], ip: Ipv4Addr, mark: [u8; 8]) -> Option<&[u8]> {
-    let (question, padding) = frame.split_at_checked(FRAME_BYTES)?;
-    padding.strip_prefix(&mark).filter(|_| question.ends_with(&ip.octets()))
-}
-
-fn standing_in(frame: &[u8], ip: Ipv4Addr) -> Option<Standing> {
-    let (millis, rest) = marked(frame, ip, SENIORITY)?.split_first_chunk()?;
-    let seniority = Duration::from_millis(u64::from_be_bytes(*millis));
-    Some(Standing { seniority, is_starting: rest.starts_with(&[1]) })
-}
-
 /// Another card of this machine's may be on the same network, and answer for it.
-fn is_foreign(frame: &[u8]) -> bool {
+fn is_foreign(card: Card) -> bool {
     getifaddrs().is_ok_and(|cards| {
-        cards.filter_map(|it| it.address?.as_link_addr()?.addr()).all(|it| frame[22..28] != it)
+        cards.filter_map(|it| it.address?.as_link_addr()?.addr()).all(|it| it != card)
     })
 }
 
@@ -148,15 +120,21 @@ fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
 }
 
 impl Address {
+    pub(crate) fn ip(self) -> Ipv4Addr {
+        self.ip
+    }
+
+    fn is_near(self, ip: Ipv4Addr) -> bool {
+        (ip.to_bits() ^ self.ip.to_bits()).leading_zeros() >= self.prefix
+    }
+
     pub(crate) fn is_ours(self) -> bool {
         own_addresses().any(|(_, ip)| ip == self.ip)
     }
 
     /// The one that has an address in the same network.
     pub(crate) fn interface(self) -> Result<String> {
-        let is_near =
-            |ip: Ipv4Addr| (ip.to_bits() ^ self.ip.to_bits()).leading_zeros() >= self.prefix;
-        own_addresses().find(|(_, ip)| is_near(*ip)).map(|(name, _)| name).with_context(|| {
+        own_addresses().find(|(_, ip)| self.is_near(*ip)).map(|(name, _)| name).with_context(|| {
             format!("this machine has no address of its own in the network of {self}; give it one")
         })
     }
@@ -175,36 +153,43 @@ impl Address {
     }
 
     pub(crate) fn rival(self) -> Result<Rival> {
-        let (socket, _) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
+        let (socket, _) = self.open()?;
         socket.set_nonblocking(true)?;
         Ok(Rival { socket, ip: self.ip, heard: None, reserved_at: None })
     }
 
     pub(crate) fn reserve(self) {
-        if let Ok((socket, question)) = self.request_from(Ipv4Addr::UNSPECIFIED) {
-            let _the_cable_may_be_out = socket.send(&[&question[..], &RESERVED].concat());
+        if let Ok((socket, card)) = self.open() {
+            let _the_cable_may_be_out = self.ask(&socket, card, Some(Message::Reserves));
         }
     }
 
     pub(crate) fn probe_telling(self, standing: Option<Standing>) -> Probe {
-        let ask = || {
-            let (mut socket, mut question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
-            question.extend(standing.into_iter().flat_map(padding));
+        let probe = || {
+            let (mut socket, card) = self.open()?;
             socket.set_read_timeout(Some(ANSWER_TIME))?;
             for _ in 0..QUESTIONS {
-                socket.send(&question)?;
-                let (asked, mut frame) = (Instant::now(), [0; FRAME_BYTES]);
+                self.ask(&socket, card, standing.map(Message::Sells))?;
+                let (asked, mut bytes) = (Instant::now(), [0; LONGEST_FRAME]);
                 while asked.elapsed() < ANSWER_TIME {
-                    let is_whole = socket.read(&mut frame).is_ok_and(|bytes| bytes == FRAME_BYTES);
-                    let has_it = frame[12..20] == ARP && frame[28..32] == self.ip.octets();
-                    if is_whole && has_it && is_foreign(&frame) {
+                    let frame =
+                        socket.read(&mut bytes).ok().and_then(|it| Frame::parse(&bytes[..it]));
+                    if frame.is_some_and(|it| it.sender == self.ip && is_foreign(it.card)) {
                         return Ok(Probe::Answers);
                     }
                 }
             }
             anyhow::Ok(Probe::Silent)
         };
-        ask().unwrap_or(Probe::NoNetwork)
+        probe().unwrap_or(Probe::NoNetwork)
+    }
+
+    fn ask(self, socket: &Socket, card: Card, message: Option<Message>) -> Result<()> {
+        let own = own_addresses().map(|(_, ip)| ip).find(|&it| self.is_near(it) && it != self.ip);
+        for sender in [Ipv4Addr::UNSPECIFIED].into_iter().chain(own) {
+            socket.send(&arp::question(card, sender, self.ip, message))?;
+        }
+        Ok(())
     }
 
     /// For [`Self::hold`], which then need not wait for answers that will not come.
@@ -229,7 +214,8 @@ impl Address {
             self.change(Rtm::Newaddr, NlmF::CREATE, &interface)
                 .with_context(|| format!("cannot give {interface} the address {self}"))?;
         }
-        if let Ok((socket, announcement)) = self.request_from(self.ip) {
+        if let Ok((socket, card)) = self.open() {
+            let announcement = arp::question(card, self.ip, self.ip, None);
             let _the_cable_may_be_out = socket.send(&announcement);
         }
         Ok(())
@@ -258,8 +244,8 @@ impl Address {
             .try_for_each(|answer| answer.map(drop).map_err(|error| anyhow!("{error}")))
     }
 
-    /// A socket on its network, and a frame that asks everybody there for it.
-    fn request_from(self, sender: Ipv4Addr) -> Result<(Socket, Vec<u8>)> {
+    /// A socket on its network, and this machine's hardware address there.
+    fn open(self) -> Result<(Socket, Card)> {
         let name = self.interface()?;
         let link = getifaddrs()?
             .filter(|it| {
@@ -271,28 +257,78 @@ impl Address {
         let protocol = i32::from(u16::from_ne_bytes([ARP[0], ARP[1]]));
         let socket = Socket::new(Domain::PACKET, Type::RAW, Some(protocol.into()))?;
         nix::sys::socket::bind(socket.as_raw_fd(), &link)?;
-        let (everybody, unknown, sender, target) =
-            ([255; 6], [0; 6], sender.octets(), self.ip.octets());
-        let parts: [&[u8]; 8] =
-            [&everybody, &own, &ARP, &REQUEST, &own, &sender, &unknown, &target];
-        Ok((socket, parts.concat()))
+        Ok((socket, own))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
+    use nix::sched::{CloneFlags, unshare};
+
     use super::*;
+
+    const ADDRESS: Address = Address { ip: Ipv4Addr::new(192, 0, 2, 10), prefix: 24 };
+
+    fn shell(script: &str) {
+        crate::tool::run("sh", ["-ec", script]).unwrap();
+    }
+
+    /// Puts this thread on a network of its own, and the seller's thread at the other end of its cable.
+    /// Both drop ARP frames from 0.0.0.0. The seller lasts until the returned sender is dropped.
+    fn beside_a_seller(seller: fn()) -> mpsc::Sender<()> {
+        const FILTER: &str = "nft 'add table arp switch; \
+            add chain arp switch frames { type filter hook input priority 0; }; \
+            add rule arp switch frames arp saddr ip 0.0.0.0 drop'";
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        let standby = rustix::thread::gettid().as_raw_nonzero();
+        let ((ready, is_ready), (stays, leaves)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || {
+            unshare(CloneFlags::CLONE_NEWNET).unwrap();
+            shell(&format!(
+                "ip link add eth0 up type veth peer eth0 netns {standby}; {FILTER}
+                 ip address add 192.0.2.1/24 dev eth0; ip address add {ADDRESS} dev eth0"
+            ));
+            ready.send(()).unwrap();
+            while leaves.recv_timeout(ANSWER_TIME) == Err(mpsc::RecvTimeoutError::Timeout) {
+                seller();
+            }
+        });
+        is_ready.recv().unwrap();
+        shell("ip address add 192.0.2.2/24 dev eth0; ip link set eth0 up");
+        assert!(comes_true(|| ADDRESS.open().is_ok()), "the cable has no link");
+        stays
+    }
+
+    fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
+        (0..100).any(|_| {
+            thread::sleep(ANSWER_TIME);
+            condition()
+        })
+    }
+
+    /// It sends nothing unasked, so there is nothing to overhear.
+    #[test]
+    fn a_seller_is_heard_where_frames_from_no_address_are_dropped() {
+        let _seller = beside_a_seller(|| {});
+        assert!(comes_true(|| ADDRESS.probe() == Probe::Answers));
+        assert_eq!("192.0.2.11/24".parse::<Address>().unwrap().probe(), Probe::Silent);
+    }
 
     #[test]
     fn only_a_sellers_question_for_this_address_tells_a_seniority() {
-        let (ip, time) = (Ipv4Addr::new(192, 0, 2, 10), Duration::from_millis(61_500));
-        let frame = |padding: &[u8]| [&[0; 38][..], &ip.octets(), padding, &[0; 2]].concat();
-        let standing = Standing { seniority: time, is_starting: true };
-        let told = frame(&padding(standing));
-        assert_eq!(standing_in(&told, ip), Some(standing));
-        assert_eq!(standing_in(&told, Ipv4Addr::new(192, 0, 2, 11)), None);
-        assert_eq!(standing_in(&told[..57], ip), None);
-        assert_eq!(standing_in(&frame(&[0; 16]), ip), None);
+        const STANDING: Standing =
+            Standing { seniority: Duration::from_secs(61), is_starting: true };
+        let _seller = beside_a_seller(|| _ = ADDRESS.probe_telling(Some(STANDING)));
+        let mut other = "192.0.2.11/24".parse::<Address>().unwrap().rival().unwrap();
+        let mut rival = ADDRESS.rival().unwrap();
+        assert!(comes_true(|| {
+            rival.listen();
+            rival.standing() == Some(STANDING)
+        }));
+        other.listen();
+        assert_eq!(other.standing(), None);
     }
 
     #[test]

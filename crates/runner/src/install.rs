@@ -10,56 +10,108 @@ use twinvol_service::runner::Probe;
 
 use crate::address::Address;
 use crate::attachment::Attachment;
+use crate::change::Change;
 use crate::settings::{Settings, Source, remove_file};
+use crate::systemd::systemctl;
 use crate::worker::go_on;
-use crate::{bare, mount, tool, units};
+use crate::{bare, members, mount, tool, units};
+
+const LABEL: &str = "twinvol service set";
 
 /// What the daemon has said.
 pub struct Circumstances {
     /// Nothing has ever been written to the volume.
     pub is_blank: bool,
+    /// Either node runs the service.
+    pub is_served: bool,
     /// The other node's service, if it may be running.
     pub peers_plan: Option<Plan>,
 }
 
-/// Completes `settings` with what it finds, and returns them. `format` makes that file system first.
-pub fn set(
-    mut settings: Settings,
-    format: Option<&str>,
-    circumstances: &Circumstances,
-) -> Result<Settings> {
-    let name = settings.name.clone();
-    let earlier = Settings::read(&Settings::path(&name)).unwrap_or_default().map(|it| it.plan);
-    let in_use = Settings::read(&Settings::path_in_use(&name))?.map(|it| it.plan);
-    settings.plan.mount = check_mount_point(&settings, in_use.as_ref())?;
-    check_address(&settings, earlier.as_ref(), circumstances)?;
-    check_machine(&name)?;
-    settings.plan.units = units::resolve(&settings.plan.units)?;
-    let is_ours = |unit: &String| in_use.as_ref().is_some_and(|it| it.units.contains(unit));
-    if let Some(unit) = units::running(&settings.plan.units)?.iter().find(|it| !is_ours(it)) {
-        bail!("{unit} is running, and from now on only twinvol may start it; stop it first");
-    }
-    let point = &settings.plan.mount;
-    bare::protect(point, true)?;
-    settings.file_system =
-        find_file_system(&settings, format, circumstances).inspect_err(|_| {
-            go_on(bare::protect(point, earlier.as_ref().is_some_and(|it| it.mount == *point)));
-        })?;
+/// A `service set` that has passed its checks, and has changed nothing yet.
+pub struct Setup {
+    settings: Settings,
+    earlier: Option<Settings>,
+    must_format: bool,
+    shared: Vec<String>,
+}
 
-    if let Some(earlier) = earlier.filter(|it| it.mount != settings.plan.mount) {
-        go_on(bare::protect(&earlier.mount, false));
+impl Setup {
+    /// Completes `settings` with what it finds. `format` is the file system to make first.
+    pub fn check(
+        mut settings: Settings,
+        format: Option<&str>,
+        known: &Circumstances,
+    ) -> Result<Setup> {
+        let earlier = Settings::read(&Settings::path(&settings.name)).unwrap_or_default();
+        let in_use = Settings::read(&Settings::path_in_use(&settings.name))?;
+        settings.plan.mount = check_mount_point(&settings, in_use.as_ref().map(|it| &it.plan))?;
+        check_address(&settings, earlier.as_ref().map(|it| &it.plan), known)?;
+        check_machine(&settings.name)?;
+        settings.named = Some(members::identify(&settings.plan.units)?);
+        let family = settings.family()?;
+        let shared = family.shared();
+        settings.plan.units = family.members.into_iter().collect();
+        settings.minor = family.minor.into_iter().collect();
+        members::check_kinds(&settings.plan.units)?;
+        check_overlap(&settings, &settings.others())?;
+        check_none_runs(&settings.plan.units, in_use.as_ref())?;
+        let must_format;
+        (settings.file_system, must_format) = find_file_system(&settings, format, known)?;
+        // A depot that sells from it already must still be able to change a setting, or a server.
+        if !known.is_served
+            && earlier.as_ref().is_none_or(|it| it.file_system != settings.file_system)
+        {
+            mount::check_kind(&settings.file_system)?;
+        }
+        Ok(Setup { settings, earlier, must_format, shared })
     }
-    let runner = [units::runner(&name)];
-    units::guard(&name, &settings.plan.units)?;
-    settings.write(&Settings::path(&name))?;
-    units::systemctl(&["enable", "--no-reload"], &runner)?;
-    if settings.directory == Path::new("/var/lib/twinvol").join(&name) {
-        units::systemctl(&["enable", "--no-reload"], &[format!("twinvol@{name}.service")])?;
+
+    pub fn change(&self) -> Change {
+        let mut change = Change::between(self.earlier.as_ref(), &self.settings);
+        let Settings { file_system, .. } = &self.settings;
+        if self.must_format {
+            change.lines.push(format!("The volume gets a new {file_system} file system."));
+        }
+        if !self.shared.is_empty() {
+            change.lines.push(format!(
+                "These are watched, but stay free, since the machine may need them too: {}. \
+                 Add --start for any that uses the volume.",
+                self.shared.join(" ")
+            ));
+        }
+        change
+            .lines
+            .extend(mount::check_kind(file_system).err().map(|it| format!("WARNING: {it}.")));
+        change
     }
-    // The links that `enable` has made must outlast a power cut too.
-    rustix::fs::syncfs(fs::File::open("/etc/systemd/system")?)?;
-    units::systemctl(&["reload-or-restart"], &runner)?;
-    Ok(settings)
+
+    pub fn apply(self) -> Result<Settings> {
+        let Setup { settings, earlier, must_format, .. } = self;
+        let (name, point) = (&settings.name, &settings.plan.mount);
+        let earlier_point = earlier.map(|it| it.plan.mount);
+        bare::protect(point, true)?;
+        if must_format {
+            format(&settings).inspect_err(|_| {
+                go_on(bare::protect(point, earlier_point.as_ref() == Some(point)));
+            })?;
+        }
+        if let Some(earlier) = earlier_point.filter(|it| it != point) {
+            go_on(bare::protect(&earlier, false));
+        }
+        let runner = [units::runner(name)];
+        units::guard(name, &settings.plan.units)?;
+        units::reload()?;
+        settings.write(&Settings::path(name))?;
+        systemctl(&["enable", "--no-reload"], &runner)?;
+        if settings.directory == Path::new("/var/lib/twinvol").join(name) {
+            systemctl(&["enable", "--no-reload"], &[format!("twinvol@{name}.service")])?;
+        }
+        // The links that `enable` has made must outlast a power cut too.
+        rustix::fs::syncfs(fs::File::open("/etc/systemd/system")?)?;
+        systemctl(&["reload-or-restart"], &runner)?;
+        Ok(settings)
+    }
 }
 
 /// Stops the service here, which hands it to the other node. Returns the units, which are free again.
@@ -67,8 +119,9 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
     check_machine(name)?;
     let path = Settings::path(name);
     let plan = Settings::read(&path).unwrap_or_default().map(|it| it.plan);
-    units::systemctl(&["disable", "--now", "--no-reload"], &[units::runner(name)])?;
+    systemctl(&["disable", "--now", "--no-reload"], &[units::runner(name)])?;
     units::guard(name, &[])?;
+    units::reload()?;
     remove_file(&path)?;
     plan.iter().for_each(|it| go_on(bare::protect(&it.mount, false)));
     Ok(plan.map(|it| it.units).unwrap_or_default())
@@ -77,10 +130,55 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
 /// Protects what an earlier release has set up. Fails if `set` would not take that any more.
 pub(crate) fn review(settings: &Settings) -> Result<()> {
     let Plan { mount: point, units, .. } = &settings.plan;
+    let guarded = members::check_kinds(units)
+        .and_then(|()| if units::guard(&settings.name, units)? { units::reload() } else { Ok(()) });
     bare::protect(point, true)?;
     bare::check_empty(point)?;
-    units::check_kinds(units)?;
-    settings.address().map_or(Ok(()), Address::check_label)
+    guarded?;
+    settings.address().map_or(Ok(()), Address::check_label)?;
+    check_overlap(settings, &settings.others())?;
+    if let Some(unit) = settings.family()?.members.iter().find(|it| !units.contains(it)) {
+        bail!(
+            "the service starts {unit}, but neither guards nor stops it; run `twinvol service set` \
+             again on both nodes"
+        );
+    }
+    mount::check_kind(&settings.file_system)
+}
+
+/// Each of two services may run on another node, so they can have nothing in common.
+fn check_overlap(settings: &Settings, others: &[Settings]) -> Result<()> {
+    let ours = &settings.plan;
+    for other @ Settings { name, plan: theirs, .. } in others {
+        let lies_in =
+            |inner: &Plan, outer: &Plan| Path::new(&inner.mount).starts_with(&outer.mount);
+        let unit = ours.units.iter().find(|it| theirs.units.contains(it));
+        let mount = (lies_in(ours, theirs) || lies_in(theirs, ours)).then_some(&theirs.mount);
+        let ip = |it: &Settings| it.address().map(Address::ip);
+        let address = theirs.address.as_ref().filter(|_| ip(settings) == ip(other));
+        if let Some(common) = unit.or(mount).or(address) {
+            bail!(
+                "{common} belongs to the service {name}, and two services cannot share it; take it \
+                 out of one with `twinvol service set`"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn check_none_runs(units: &[String], in_use: Option<&Settings>) -> Result<()> {
+    let mut running = units::running(units)?;
+    if let Some(in_use) = in_use {
+        let started = in_use.family()?.members;
+        running.retain(|it| !in_use.plan.units.contains(it) && !started.contains(it));
+    }
+    if let Some(unit) = running.first() {
+        bail!(
+            "{unit} is running, and from now on only twinvol may start it; stop it first, or if both \
+             nodes need it, keep it out of the service's units and targets"
+        );
+    }
+    Ok(())
 }
 
 fn check_machine(name: &str) -> Result<()> {
@@ -88,7 +186,7 @@ fn check_machine(name: &str) -> Result<()> {
         Path::new("/run/systemd/system").exists(),
         "a service needs a machine that runs systemd"
     );
-    units::systemctl(&["cat"], &[units::runner(name)])
+    systemctl(&["cat"], &[units::runner(name)])
         .map(drop)
         .context("the unit twinvol-service@ is missing; install twinvol's package")
 }
@@ -138,12 +236,17 @@ fn check_address(settings: &Settings, earlier: Option<&Plan>, known: &Circumstan
     Ok(())
 }
 
+fn format(settings: &Settings) -> Result<()> {
+    let volume = Attachment::new(&settings.source, LABEL)?;
+    tool::run(&format!("mkfs.{}", settings.file_system), ["-q", &volume.device]).map(drop)
+}
+
+/// Returns its kind, and whether it has yet to be made.
 fn find_file_system(
     settings: &Settings,
     format: Option<&str>,
     known: &Circumstances,
-) -> Result<String> {
-    const LABEL: &str = "twinvol service set";
+) -> Result<(String, bool)> {
     let read_only =
         Source { export: format!("{}.ro", settings.source.export), ..settings.source.clone() };
     let looking = Attachment::new(&read_only, LABEL)?;
@@ -153,12 +256,8 @@ fn find_file_system(
     });
     drop(looking);
     match format {
-        _ if usage == "filesystem" && format.is_none_or(|it| it == kind) => Ok(kind),
-        Some(format) if known.is_blank => {
-            let volume = Attachment::new(&settings.source, LABEL)?;
-            tool::run(&format!("mkfs.{format}"), ["-q", &volume.device])?;
-            Ok(format.to_owned())
-        }
+        _ if usage == "filesystem" && format.is_none_or(|it| it == kind) => Ok((kind, false)),
+        Some(format) if known.is_blank => Ok((format.to_owned(), true)),
         Some(_) => {
             bail!("--format takes only a volume that has never been written")
         }
@@ -168,5 +267,26 @@ fn find_file_system(
         None => bail!(
             "the volume has no file system that fills it; a service cannot use partitions, LVM or LUKS"
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_services_share_no_unit_mount_or_address() {
+        let depot = [Settings::example("depot", &["till.service", "camera.service"])];
+        let check = |change: fn(&mut Plan)| {
+            let mut cams = Settings::example("cams", &["other.service"]);
+            cams.plan.address = Some("192.0.2.11/24".into());
+            change(&mut cams.plan);
+            check_overlap(&cams, &depot).err().map(|it| it.to_string()).unwrap_or_default()
+        };
+        assert_eq!(check(|_| {}), "");
+        assert_eq!(check(|it| it.mount = "/srv/depot2".into()), "");
+        assert!(check(|it| it.units.push("camera.service".into())).starts_with("camera.service"));
+        assert!(check(|it| it.mount = "/srv/depot/cams".into()).starts_with("/srv/depot belongs"));
+        assert!(check(|it| it.address = Some("192.0.2.10/25".into())).starts_with("192.0.2.10"));
     }
 }

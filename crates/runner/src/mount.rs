@@ -15,6 +15,17 @@ use rustix::mount::{MountFlags, UnmountFlags};
 /// A namespace that is just being made or ended keeps a file system for a moment after its unmount.
 const RELEASE_LIMIT: Duration = Duration::from_secs(1);
 
+/// Fails unless [`shut_down`] is sure to work on it.
+pub(crate) fn check_kind(file_system: &str) -> Result<()> {
+    ensure!(
+        ["ext3", "ext4", "xfs"].contains(&file_system),
+        "the volume holds {file_system}, which twinvol cannot shut down safely, so a program outside \
+         the service could lose its last writes at a stop; move the files to ext4 or XFS, as \
+         \"File systems\" in service.md says"
+    );
+    Ok(())
+}
+
 /// The daemon's user and the peer can write any block, so nothing on it may give privileges.
 pub(crate) fn mount(device: &str, point: &str, file_system: &str) -> Result<()> {
     ensure!(!is_mounted(point), "something else is mounted on {point}; unmount that");
@@ -53,11 +64,12 @@ pub(crate) fn has_file_system(device: &str) -> bool {
 
 /// Unmounts it, and sees that this has ended the file system. If not, it is mounted as before.
 pub(crate) fn release(device: &str, point: &str, file_system: &str) -> Result<()> {
+    let ours = Mount::at(point);
     unmount(point)?;
     let began = Instant::now();
     while has_file_system(device) {
         if began.elapsed() >= RELEASE_LIMIT {
-            let others = mounts_of(fs::metadata(device)?.rdev(), &[], |_| true);
+            let others = ours.map_or(Ok(Vec::new()), |it| mounts_of(it.device, &[], |_| true));
             mount(device, point, file_system)?;
             check_unused(point, &[])?;
             refuse(point, others?)?;
@@ -87,12 +99,29 @@ pub(crate) fn shut_down(device: &str, point: &str) -> Result<()> {
     const SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
     const FREEZE_FIRST: u32 = 0;
     let root = File::open(point).with_context(|| format!("cannot open {point}"))?;
-    ensure!(root.metadata()?.dev() == fs::metadata(device)?.rdev(), "{point} is not the volume");
-    // Not every kind of file system can be shut down.
+    ensure!(Mount::at(point).is_some_and(|it| it.source == device), "{point} is not the volume");
     let _it_may_be_dead = rustix::fs::syncfs(&root);
     // SAFETY: this request only reads a `u32` from its argument.
     unsafe { rustix::ioctl::ioctl(&root, Setter::<SHUTDOWN, u32>::new(FREEZE_FIRST)) }
+        .or_else(|_| make_read_only(&root, point))
         .with_context(|| format!("cannot shut down the file system on {point}"))
+}
+
+/// The next best for a kind that [`check_kind`] refuses. It holds for every mount of the file system,
+/// but fails while any file is open for writing.
+fn make_read_only(root: &File, point: &str) -> Result<(), Errno> {
+    let (began, flags) =
+        (Instant::now(), MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV);
+    loop {
+        match rustix::mount::mount_remount(point, flags, "") {
+            Err(Errno::BUSY) if began.elapsed() < RELEASE_LIMIT => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            outcome => {
+                return outcome.inspect_err(|_| _ = rustix::fs::syncfs(root));
+            }
+        }
+    }
 }
 
 /// Leaves the file system to those who still use it.
@@ -112,10 +141,9 @@ pub(crate) fn check(point: &str) -> Result<()> {
 
 /// Names whatever would keep it from being unmounted, once these units have stopped.
 pub(crate) fn check_unused(point: &str, units: &[String]) -> Result<()> {
-    let Ok(device) = fs::metadata(point).map(|it| it.dev()) else { return Ok(()) };
-    if !is_mounted(point) {
+    let (Ok(root), Some(Mount { device, .. })) = (fs::metadata(point), Mount::at(point)) else {
         return Ok(());
-    }
+    };
     let own = Mount::seen_by(Path::new("/proc/self")).into_iter().filter(|it| {
         it.point != point && (it.device == device || Path::new(&it.point).starts_with(point))
     });
@@ -125,7 +153,7 @@ pub(crate) fn check_unused(point: &str, units: &[String]) -> Result<()> {
         mounts = mounts_of(device, units, |it| !it.is_whole)?;
     }
     let processes = fs::read_dir("/proc")?.flatten();
-    let users = processes.filter_map(|process| describe_user(&process.path(), device, units));
+    let users = processes.filter_map(|process| describe_user(&process.path(), root.dev(), units));
     let devices = fs::read_dir("/sys/block").into_iter().flatten().flatten();
     let loops = devices.filter_map(|it| {
         let file = fs::read_to_string(it.path().join("loop/backing_file")).ok()?;
@@ -141,13 +169,20 @@ fn refuse(point: &str, obstacles: impl IntoIterator<Item = String>) -> Result<()
 }
 
 struct Mount {
+    /// On btrfs this is neither the number of `source`, nor the one that its files show.
     device: u64,
     /// It shows the file system's root, and not just a folder.
     is_whole: bool,
     point: String,
+    source: String,
 }
 
 impl Mount {
+    /// The uppermost.
+    fn at(point: &str) -> Option<Mount> {
+        Mount::seen_by(Path::new("/proc/self")).into_iter().rfind(|it| it.point == point)
+    }
+
     fn seen_by(process: &Path) -> Vec<Mount> {
         let parse = |line: &str| {
             let mut fields = line.split(' ').skip(2);
@@ -156,6 +191,7 @@ impl Mount {
                 device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
                 is_whole: fields.next()? == "/",
                 point: fields.next()?.replace(r"\040", " ").replace(r"\134", r"\"),
+                source: fields.skip_while(|it| *it != "-").nth(2)?.to_owned(),
             })
         };
         let table = fs::read(process.join("mountinfo")).unwrap_or_default();
@@ -202,6 +238,8 @@ fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use tempfile::TempDir;
 
     use super::*;
@@ -217,10 +255,17 @@ mod tests {
 
     impl Mounted {
         fn new() -> Mounted {
+            Mounted::of("ext4")
+        }
+
+        fn of(kind: &str) -> Mounted {
             let scratch = TempDir::with_prefix("twinvol-mount-").unwrap();
             let [image, point] =
                 ["image", "a point"].map(|it| format!("{}/{it}", scratch.path().display()));
-            tool::run("mkfs.ext4", ["-q", &image, "32M"]).unwrap();
+            File::create(&image).unwrap().set_len(320 << 20).unwrap();
+            // mkfs.btrfs looks at every mount, and other tests' may hang.
+            let script = "mount --bind /dev/null /proc/$$/mounts; exec mkfs.$0 -q \"$1\"";
+            tool::run("unshare", ["--mount", "sh", "-ec", script, kind, &image]).unwrap();
             tool::run("mount", ["--mkdir", &image, &point]).unwrap();
             let device = tool::run("findmnt", ["-no", "SOURCE", &point]).unwrap();
             Mounted { image, point, device, _scratch: scratch }
@@ -272,6 +317,35 @@ mod tests {
         let bound = mounted.bind();
         shut_down(device, point).unwrap();
         assert!(fs::write(format!("{bound}/sale"), "a sale").is_err());
+    }
+
+    #[test]
+    fn a_shutdown_keeps_each_closed_file_and_takes_no_more_whatever_the_kind() {
+        for kind in ["ext3", "ext4", "xfs", "btrfs"] {
+            let mounted @ Mounted { image, point, device, .. } = &Mounted::of(kind);
+            let bound = mounted.bind();
+            for outcome in [check_unused(point, &[]), release(device, point, kind)] {
+                let refusal = outcome.unwrap_err().to_string();
+                assert!(refusal.contains(&bound), "{kind}: {refusal}");
+            }
+            fs::write(format!("{bound}/sale"), "the last sale of the day").unwrap();
+            shut_down(device, point).unwrap();
+            tool::run("grep", ["-q", "the last sale of the day", image]).expect(kind);
+            assert!(fs::write(format!("{bound}/late"), "a sale").is_err(), "{kind}");
+        }
+    }
+
+    #[test]
+    fn only_a_kind_that_is_shut_down_under_an_open_file_is_taken() {
+        for kind in ["ext3", "ext4", "xfs", "btrfs"] {
+            let Mounted { image, point, device, .. } = &Mounted::of(kind);
+            let mut open = File::create(format!("{point}/open")).unwrap();
+            open.write_all(b"the last sale of the day").unwrap();
+            let is_shut = shut_down(device, point).is_ok() && open.write_all(b"late").is_err();
+            assert!(is_shut || check_kind(kind).is_err(), "{kind}");
+            assert_eq!(check_kind(kind).is_ok(), kind != "btrfs");
+            tool::run("grep", ["-q", "the last sale of the day", image]).expect(kind);
+        }
     }
 
     #[test]

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use twinvol_service::Plan;
 
 use crate::address::Address;
+use crate::members::Family;
+
+const FOLDER: &str = "/etc/twinvol";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -21,6 +24,12 @@ pub struct Settings {
     pub file_system: String,
     pub plan: Plan,
     pub fence: Option<String>,
+    /// The plan's units that the operator has asked for. 0.3.0 did not record that.
+    #[serde(default)]
+    pub named: Option<Vec<String>>,
+    /// The plan's units without which the service starts all the same.
+    #[serde(default)]
+    pub minor: Vec<String>,
 }
 
 /// An export of the node's.
@@ -32,7 +41,7 @@ pub struct Source {
 
 impl Settings {
     pub(crate) fn path(name: &str) -> PathBuf {
-        format!("/etc/twinvol/{name}.json").into()
+        format!("{FOLDER}/{name}.json").into()
     }
 
     /// A copy is here from before a start until after the stop, for a runner that finds them left over.
@@ -57,6 +66,24 @@ impl Settings {
 
     pub(crate) fn write(&self, path: &Path) -> Result<()> {
         write_file(path, &serde_json::to_string_pretty(self)?, 0o600)
+    }
+
+    /// Those of this machine's other services that can be read.
+    pub(crate) fn others(&self) -> Vec<Settings> {
+        let files = fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|it| it.path());
+        let all = files.filter_map(|it| {
+            Settings::read(&it).ok()?.filter(|read| Settings::path(&read.name) == it)
+        });
+        all.filter(|it| it.name != self.name).collect()
+    }
+
+    pub(crate) fn vital_units(&self) -> Vec<String> {
+        self.plan.units.iter().filter(|it| !self.minor.contains(it)).cloned().collect()
+    }
+
+    /// As the units' files are now.
+    pub(crate) fn family(&self) -> Result<Family> {
+        Family::of(self.named.as_ref().unwrap_or(&self.plan.units))
     }
 
     pub(crate) fn address(&self) -> Option<Address> {
@@ -92,5 +119,24 @@ pub(crate) fn remove_file(path: &Path) -> Result<()> {
             Ok(())
         }
         outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+impl Settings {
+    /// As 0.3.0 has written them.
+    pub(crate) fn example(name: &str, units: &[&str]) -> Settings {
+        let file = serde_json::json!({
+            "name": name,
+            "directory": format!("/var/lib/twinvol/{name}"),
+            "source": {"socket": format!("/run/twinvol/{name}.sock"), "export": name},
+            "file_system": "ext4",
+            "plan": {
+                "mount": format!("/srv/{name}"), "units": units, "address": "192.0.2.10/24",
+                "takeover_seconds": 30, "alone_after_seconds": 60, "has_fence": false
+            },
+            "fence": null
+        });
+        serde_json::from_value(file).expect("every later release reads them")
     }
 }

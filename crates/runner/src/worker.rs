@@ -16,8 +16,8 @@ use crate::address::Silence;
 use crate::attachment::Attachment;
 use crate::kernel::{self, Kernel};
 use crate::settings::{Settings, remove_file};
-use crate::units::Restarts;
-use crate::{mount, tool, units};
+use crate::watch::Watch;
+use crate::{members, mount, systemd, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 const FENCE_LIMIT: &str = "60s";
@@ -68,7 +68,7 @@ impl Worker {
     }
 
     pub(crate) fn work(&self, jobs: &Receiver<Job>, wake_contact: impl Fn()) {
-        let mut restarts = Restarts::default();
+        let mut watch = Watch::default();
         loop {
             let (outcome, finished) = match jobs.recv_timeout(LOOK_INTERVAL) {
                 Ok(Job::Do(Task::Start)) => (self.start().inspect_err(|_| self.halt()), 1),
@@ -87,15 +87,15 @@ impl Worker {
                     (Ok(()), 1)
                 }
                 Ok(Job::ClearUp(settings)) => (clear_up(&settings), 1),
-                Err(RecvTimeoutError::Timeout) => match self.look(&mut restarts) {
+                Err(RecvTimeoutError::Timeout) => match self.look(&mut watch) {
                     Ok(()) => continue,
                     Err(fault) => (self.give_up(fault), 0),
                 },
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let mut board = self.board();
-            restarts.resume(&board.settings.plan.units, Instant::now());
-            board.lapse = restarts.lapse();
+            watch.resume(&board.settings);
+            board.lapse = watch.lapse();
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
@@ -146,7 +146,7 @@ impl Worker {
         ensure!(!self.board().is_halting, "the start was called off");
         settings.address().map_or(Ok(()), |address| address.hold(silence))?;
         let began = Instant::now();
-        units::start(&settings.name, &settings.plan.units, &|| self.board().is_halting)?;
+        units::start(settings, &|| self.board().is_halting)?;
         Ok(began.elapsed())
     }
 
@@ -154,8 +154,9 @@ impl Worker {
     fn give_way(&self) -> Result<()> {
         let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
         let settings @ Settings { name, plan, file_system, .. } = &running.settings;
-        mount::check_unused(&plan.mount, &plan.units)
-            .or_else(|_| mount::check_unused(&plan.mount, &units::with_dependents(&plan.units)?))?;
+        mount::check_unused(&plan.mount, &plan.units).or_else(|_| {
+            mount::check_unused(&plan.mount, &members::with_dependents(&plan.units)?)
+        })?;
         let began = Instant::now();
         let stopped = units::stop(name, &plan.units);
         eprintln!("the units took {:.2} s to stop", began.elapsed().as_secs_f64());
@@ -233,10 +234,10 @@ impl Worker {
             .context("the fence command failed")
     }
 
-    fn look(&self, restarts: &mut Restarts) -> Result<()> {
+    fn look(&self, watch: &mut Watch) -> Result<()> {
         self.mind_kept();
         let Some(running) = self.running().filter(|_| !self.is_kept()) else {
-            restarts.forget_old();
+            watch.forget_old();
             return Ok(());
         };
         let Running { settings, attachment, .. } = &*running;
@@ -248,8 +249,8 @@ impl Worker {
             bail!(reason);
         }
         mounted?;
-        units::watch(&settings.plan.units, restarts)?;
-        self.board().lapse = restarts.lapse();
+        watch.look(settings)?;
+        self.board().lapse = watch.lapse();
         // Without its cable an interface may have no address at all, and stopping would not mend that.
         let address = settings.address().filter(|it| it.interface().is_ok());
         address.map_or(Ok(()), |address| address.hold(None))
@@ -257,7 +258,7 @@ impl Worker {
 
     /// At a shutdown systemd stops the units before the runner, and that is no fault of theirs.
     fn give_up(&self, fault: anyhow::Error) -> Result<()> {
-        let is_shutdown = units::machine_is_shutting_down();
+        let is_shutdown = systemd::machine_is_shutting_down();
         let mut board = self.board();
         (board.stage, board.is_leaving) = (Stage::Stopping, board.is_leaving || is_shutdown);
         drop(board);

@@ -74,7 +74,7 @@ impl Service {
             });
         }
         problems.extend(self.unreachable().map(|it| (Problem::Unreachable, it)));
-        problems.extend(self.hazard().map(|it| (Problem::Unsafe, it)));
+        problems.extend(self.hazard().or_else(|| self.deafness()).map(|it| (Problem::Unsafe, it)));
         problems
     }
 
@@ -121,7 +121,6 @@ impl Service {
     fn peer_seems_to_serve(&self) -> bool {
         match self.probe() {
             _ if self.theirs.is_some() => self.peers_stage() == Stage::Running,
-            Probe::Answers if self.record.has_old_peer => true,
             Probe::Silent => false,
             Probe::Answers | Probe::Unasked | Probe::NoNetwork => {
                 self.absence.peer_served_at.is_some_and(|at| self.now < at + BENEFIT_OF_DOUBT)

@@ -105,7 +105,7 @@ impl Service {
         }
     }
 
-    fn check_move(&self, node: &str) -> Result<(), Refusal> {
+    pub(super) fn check_move(&self, node: &str) -> Result<(), Refusal> {
         if node != self.name && self.outlook.peer.as_deref() != Some(node) {
             return Err(Refusal::NoSuchNode(node.to_owned()));
         }

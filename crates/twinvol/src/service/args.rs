@@ -82,6 +82,12 @@ pub(crate) struct Set {
     /// Make this file system first, if the volume has never been written
     #[arg(long, value_name = "TYPE", value_parser = ["ext4", "xfs"])]
     pub(super) format: Option<String>,
+    /// Check it and say what would change, but change nothing
+    #[arg(long)]
+    pub(super) dry_run: bool,
+    /// Do not ask before taking a unit or the address away from the service
+    #[arg(long)]
+    pub(super) yes: bool,
 }
 
 /// In seconds. `None` is never.

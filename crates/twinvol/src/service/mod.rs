@@ -13,11 +13,12 @@ use twinvol_host::directory::Directory;
 use twinvol_host::directory::settings::{NbdAddress, check_name};
 use twinvol_host::system::service::locate;
 use twinvol_mirror::{Access, State};
-use twinvol_runner::{Circumstances, Settings, Source};
+use twinvol_runner::{Circumstances, Settings, Setup, Source};
 use twinvol_service::{Ask, Plan, Refusal};
 
 pub(crate) use self::args::ServiceCommand;
 use self::args::{Place, Set, Wait};
+use crate::confirm;
 use crate::flaps::{self, PATIENCE, await_connected, await_report};
 
 const TAKEOVER_SECONDS: u32 = 30;
@@ -108,8 +109,11 @@ fn set(args: Set) -> Result<()> {
         alone_after_seconds: args.alone_after.0,
         has_fence: args.fence.is_some(),
     };
-    let circumstances =
-        Circumstances { is_blank, peers_plan: report.service.and_then(|it| it.peer_settings) };
+    let circumstances = Circumstances {
+        is_blank,
+        is_served: report.service.as_ref().is_some_and(|it| !it.serving_on.is_empty()),
+        peers_plan: report.service.and_then(|it| it.peer_settings),
+    };
     let settings = Settings {
         name,
         directory: directory.path().to_owned(),
@@ -117,14 +121,20 @@ fn set(args: Set) -> Result<()> {
         file_system: String::new(),
         plan,
         fence: args.fence,
+        named: None,
+        minor: Vec::new(),
     };
     let mount = settings.plan.mount.clone();
     let is_new = args.mkdir && !Path::new(&mount).exists();
     if is_new {
         fs::create_dir(&mount).with_context(|| format!("cannot make {mount}"))?;
     }
-    let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)
-        .inspect_err(|_| drop(is_new.then(|| fs::remove_dir(&mount))))?;
+    let set = Setup::check(settings, args.format.as_deref(), &circumstances)
+        .and_then(|setup| show_and_apply(setup, args.dry_run, args.yes));
+    if is_new && !matches!(set, Ok(Some(_))) {
+        let _it_may_be_in_use = fs::remove_dir(&mount);
+    }
+    let Some(set) = set? else { return Ok(()) };
     ensure!(
         await_report(&directory, PATIENCE, |it| known_plan(it) == Some(&set.plan))?.is_some(),
         "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
@@ -135,6 +145,20 @@ fn set(args: Set) -> Result<()> {
         _ => eprintln!("The service is set on this node. Set the same on the other."),
     }
     Ok(())
+}
+
+/// Returns the settings, unless this is a dry run.
+fn show_and_apply(setup: Setup, is_dry_run: bool, yes: bool) -> Result<Option<Settings>> {
+    let change = setup.change();
+    let text = change.lines.join("\n");
+    if is_dry_run {
+        say!("{}", if text.is_empty() { "Nothing would change." } else { &text });
+        return Ok(None);
+    }
+    if !text.is_empty() {
+        confirm(&text, yes || !change.takes_away)?;
+    }
+    setup.apply().map(Some)
 }
 
 fn known_plan(report: &Report) -> Option<&Plan> {

@@ -247,13 +247,14 @@ impl Depot {
             runners,
             tills_are_cut: *tills_are_cut,
             has_stranger: self.has_stranger,
+            has_cable: self.ailments.map(|it| !it.has_no_network),
         }
     }
 
     /// A runner listens while the address answers, and a seller asks for that now and then.
     fn hear_rival(&mut self, side: Side) {
         let (now, rival) = (self.pair.now(), &self.rooms[side.peer()]);
-        let tells = !rival.is_paused && !self.ailments[side.peer()].hides_seniority;
+        let tells = !rival.is_paused;
         let told =
             rival.brief.seniority.filter(|_| tells && self.scene().hears_peers_address(side));
         let is_starting =
@@ -261,8 +262,7 @@ impl Depot {
         let is_reserved = rival.brief.reserves
             && rival.has_runner
             && tells
-            && !self.tills_are_cut
-            && !self.ailments[side.peer()].has_no_network;
+            && self.scene().rooms_hear_each_other();
         let runner = &mut self.runners[side];
         runner.report.is_reserved = is_reserved && runner.report.probe == Probe::Silent;
         if runner.report.probe != Probe::Answers {
@@ -279,7 +279,6 @@ impl Depot {
         let service = room.service.as_mut().expect("its daemon runs");
         let (runner, time) = (&mut self.runners[side], self.pair.now());
         runner.report.plan.clone_from(&self.plan);
-        runner.report.tells_seniority = !self.ailments[side].hides_seniority;
         let had_runner =
             std::mem::replace(&mut room.has_runner, !self.ailments[side].runner_is_silent);
         if room.has_runner {
@@ -317,6 +316,7 @@ impl Depot {
             || runner.report.stage == Stage::Running
             || (runner.report.stage == Stage::Starting && runner.has_address);
         runner.report.probe = if watches && is_probing { probe } else { Probe::Unasked };
+        runner.report.check = if brief.checks && is_probing { probe } else { Probe::Unasked };
         if let Some(order) = order {
             self.pair.trace(format_args!("{side}'s runner is told to {:?}", order.task));
             self.pair.coverage.count("order", &format!("{:?}", order.task));

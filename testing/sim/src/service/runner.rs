@@ -27,8 +27,6 @@ pub struct Ailments {
     pub runner_is_silent: bool,
     /// Its report has waited 10 s for the daemon.
     pub report_is_old: bool,
-    /// As 0.2.0 does.
-    pub hides_seniority: bool,
 }
 
 #[derive(Default)]
