@@ -211,7 +211,7 @@ def simple_crash_loop(depot, seller, standby):
     time.sleep(20)
     while len(depot.audited(seller, "start")) < starts + 3:
         assert all("NOT_SERVING" in it for it in depot.on_both(depot.alarms))
-    seller.run(f"{SET}; sync")
+    seller.run(f"{SET} --yes; sync")
 
 
 @scenario
@@ -244,7 +244,7 @@ def halt_in_a_start(depot, seller, standby):
     standby.run(f"timeout 60 systemctl stop {RUNNER}; ! mountpoint -q /srv/depot && ! pgrep -x postgres")
     until("it has moved back", lambda: depot.service(seller) == "serving")
     depot.await_state("connected")
-    standby.run(f"{SET}; sync")
+    standby.run(f"{SET} --yes; sync")
 
 
 @scenario
@@ -272,7 +272,7 @@ def the_peer_sets_nothing(depot, seller, standby):
     depot.on_both(lambda it: it.run(f"printf '{unit}' >/run/systemd/system/own.service; systemctl daemon-reload; mkdir -p /srv/own"))
     settings = standby.run("cat /etc/twinvol/depot.json")
     seller.run("""install -m 4755 /usr/bin/id /srv/depot/id; mknod -m 666 /srv/depot/zero c 1 5
-        twinvol service set depot --mount /srv/own --start own --address 192.0.2.11/24 --fence 'touch /run/fenced'""")
+        twinvol service set depot --yes --mount /srv/own --start own --address 192.0.2.11/24 --fence 'touch /run/fenced'""")
     until("it runs its own", lambda: seller.attempt("systemctl is-active own").returncode == 0)
     depot.await_state("connected")
     seller.run(f"twinvol service move depot {standby.name}")
@@ -281,7 +281,7 @@ def the_peer_sets_nothing(depot, seller, standby):
     assert standby.run("cd /; sudo -u twinvol /srv/depot/id -un") == "twinvol"
     refused(standby, "head -c 1 /srv/depot/zero", "Permission denied")
     standby.run("rm /srv/depot/id /srv/depot/zero")
-    seller.run(f"{SET}; sync")
+    seller.run(f"{SET} --yes; sync")
 
 
 @scenario
@@ -425,7 +425,7 @@ def stop_after_killed_runner(depot, seller, standby):
     assert depot.settle()[0] is seller
     seller.run(f"systemctl kill -s KILL {RUNNER}; twinvol service stop depot")
     assert seller.run("systemctl show -P ActiveState tardy") == "inactive"
-    seller.run(f"{SET}; sync; twinvol service start depot")
+    seller.run(f"{SET} --yes; sync; twinvol service start depot")
 
 
 @scenario
@@ -545,7 +545,8 @@ def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
     depot.till.close()
     send(go_on)
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
-    assert "has taken the address" in stop[0]["reason"], stop
+    assert "has the address too, and has written more" in stop[0]["reason"], stop
+    print(f"  {stop[0]['reason']}")
     reunite(depot, standby)
 
 
@@ -563,10 +564,11 @@ def frozen_in_two_cuts(depot, seller, standby):
     time.sleep(15)
     cut("tills", False)
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:], 40)
-    assert "has taken the address" in stop[0]["reason"], stop
+    assert "has the address too, and has written more" in stop[0]["reason"], stop
+    print(f"  {stop[0]['reason']}")
     standby.run("touch /run/go")
     reunite(depot, standby)
-    standby.run(f"{SET}; sync")
+    standby.run(f"{SET} --yes; sync")
 
 
 @scenario
