@@ -1,8 +1,10 @@
 """What befalls the depot. Each scenario begins with all well, and every confirmed sale is looked for after it."""
 
 import json
+import os
 import re
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
@@ -50,6 +52,48 @@ def reunite(depot, winner):
 def reopen_till(depot):
     earlier, depot.till = depot.till, Till()
     depot.till.sales[:0] = earlier.sales
+
+
+def write_units(depot, units):
+    files = "".join(f"cat >'/run/systemd/system/{name}' <<'END'\n{text}\nEND\n" for name, text in units.items())
+    depot.on_both(lambda it: it.run(f"{files}systemctl daemon-reload"))
+
+
+def is_active(guest, unit):
+    return guest.run(f"systemctl show -P ActiveState '{unit}'") == "active"
+
+
+@contextmanager
+def also_starting(depot, seller, unit):
+    """Gives what `service set` has said on the seller."""
+    depot.other(seller).run(f"{SET} --start {unit}")
+    said = seller.run(f"{SET} --start {unit} 2>&1")
+    until("it runs", lambda: is_active(seller, unit))
+    assert depot.settle()[0] is seller
+    yield said
+    depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
+
+
+@contextmanager
+def second_volume(depot, seller, standby):
+    """It is called cams."""
+    token = seller.run(f"""twinvol init /var/lib/twinvol/cams --volume cams --node {seller.name} --size 128MiB \
+        --listen 0.0.0.0:7790 --peer {standby.name}.example:7790 --nbd unix:/run/twinvol/cams.sock >&2
+        twinvol invite cams""")
+    standby.run(f"twinvol join /var/lib/twinvol/cams {token}")
+    until("cams is connected", lambda: all("state: connected" in it.attempt("twinvol status cams").stdout for it in depot.guests))
+    yield
+    remove = "twinvol service unset cams || true; systemctl disable --now twinvol@cams; rm -rf /var/lib/twinvol/cams /srv/cams; sync"
+    depot.on_both(lambda it: it.run(remove))
+
+
+@contextmanager
+def dropping_arp(rule):
+    """As a switch does, between any two of its ports."""
+    host(f"""nft 'add table bridge switch; add chain bridge switch frames {{ type filter hook forward priority 0; }}
+        add rule bridge switch frames {rule} drop'""")
+    yield
+    host("nft delete table bridge switch")
 
 
 def bad_input(depot):
@@ -224,6 +268,125 @@ def hung_unit(depot, seller, _):
     print("  as expected, nobody notices that nothing sells")
     seller.run(f"systemctl kill -s CONT {DATABASE}")
     reopen_till(depot)
+
+
+@scenario
+def target_members(depot, seller, standby):
+    """U2: what a target pulls in is guarded, moved and watched. The machine's own units stay free."""
+    kiosk = "[Service]\nWorkingDirectory=/srv/depot\nExecStart=sleep 999"
+    write_units(depot, {"shop.target": "[Unit]\nWants=kiosk.service network-online.target", "kiosk.service": kiosk})
+    with also_starting(depot, seller, "shop.target"):
+        refused(standby, "systemctl start kiosk", "Assertion failed")
+        standby.run("! ls /etc/systemd/system/*network*.d/twinvol-service*")
+        seller.run(f"twinvol service move depot {standby.name}")
+        failures = len(depot.audited(standby, "fail"))
+        standby.run("systemctl kill -s KILL kiosk")
+        failure = until("it has failed", lambda: depot.audited(standby, "fail")[failures:])
+        assert "kiosk.service is failed" in failure[0]["reason"], failure
+        until("it runs again", lambda: is_active(standby, "kiosk"))
+
+
+@scenario
+def pulled_in_units(depot, seller, standby):
+    """U2 and U9: a unit like Debian's NFS server, with one that it needs, one that it wants, one that it shares,
+    two parts that systemd skips, and one with an escaped name."""
+    sleeps, gate = "[Service]\nExecStart=sleep 999", r"gate@north\x2dside.service"
+    write_units(depot, {
+        "files.service": f"[Unit]\nRequires=mountd.service\nWants=camera.service statd.service gss.service pam.service {gate}\n{sleeps}",
+        "mountd.service": f"[Unit]\nDefaultDependencies=no\nBindsTo=files.service\n{sleeps}",
+        "camera.service": sleeps,
+        "statd.service": f"[Unit]\nDefaultDependencies=no\n{sleeps}",
+        "gss.service": f"[Unit]\nPartOf=files.service\nConditionPathExists=/etc/absent\n{sleeps}",
+        "pam.service": f"[Unit]\nPartOf=files.service\n{sleeps}\nExecCondition=false",
+        "gate@.service": f"[Unit]\nPartOf=files.service\n{sleeps}",
+    })
+    with also_starting(depot, seller, "files") as said:
+        assert "stay free, since the machine may need them too: statd.service." in said and is_active(seller, gate), said
+        refused(standby, "systemctl start camera", "Assertion failed")
+        standby.run("systemctl start statd; systemctl stop statd")
+        connections, failures = depot.till.connections, len(depot.audited(seller, "fail"))
+        for unit in ("camera", "statd"):
+            seller.run(f"systemctl kill -s KILL {unit}; sleep 0.5")
+            until("it runs again", lambda: is_active(seller, unit))
+        seller.run("systemctl stop camera")
+        until("both say so", lambda: all("NOT_SERVING" in it for it in depot.on_both(depot.alarms)))
+        assert depot.till.connections == connections and len(depot.audited(seller, "fail")) == failures
+        seller.run("systemctl kill -s KILL mountd")
+        failure = until("it has failed", lambda: depot.audited(seller, "fail")[failures:])
+        assert "mountd.service is failed" in failure[0]["reason"], failure
+        until("they run again", lambda: is_active(seller, "mountd") and is_active(seller, "camera"))
+    seller.run("systemctl stop statd")
+
+
+@scenario
+def stuck_stopping(depot, seller, standby):
+    """U2: its main process is dead, and systemd would wait an hour for a worker."""
+    unit = """[Service]\nExecStart=sh -c '(trap "" TERM; exec sleep 999) & exec sleep 999'\nTimeoutStopSec=1h\nKillSignal=TERM"""
+    write_units(depot, {"stuck.service": unit})
+    with also_starting(depot, seller, "stuck"):
+        failures = len(depot.audited(seller, "fail"))
+        seller.run("systemctl kill --kill-whom=main -s KILL stuck")
+        until("both say so", lambda: all("NOT_SERVING" in it for it in depot.on_both(depot.alarms)), 25)
+        assert "stuck.service is deactivating" in depot.status(standby)["service"]["reason"]
+        until("it runs again", lambda: depot.audited(seller, "fail")[failures:] and is_active(seller, "stuck"))
+        seller.run("sed -i s/=TERM/=KILL/ /run/systemd/system/stuck.service; systemctl daemon-reload")
+
+
+@scenario
+def repeated_set(depot, seller, standby):
+    """U4: nothing is taken from the service unasked, and no other service gets its units."""
+    connections, settings = depot.till.connections, seller.run("cat /etc/twinvol/depot.json")
+    forgetful = SET.replace(" --start postgresql", "")
+    refused(seller, forgetful, f"leave the service, and stop: postgresql.service {DATABASE}.service")
+    refused(seller, SET.split(" --address")[0] + " --takeover 30s", f"from {ADDRESS}/24 to none")
+    assert "leave the service" in seller.run(f"{forgetful} --dry-run --yes")
+    assert seller.run(f"{SET} --dry-run; {SET}") == "Nothing would change."
+    assert seller.run("cat /etc/twinvol/depot.json") == settings and depot.till.connections == connections
+    with second_volume(depot, seller, standby):
+        cams = "twinvol service set cams --mount /srv/cams --mkdir --takeover 30s --format ext4"
+        refused(standby, f"{cams} --start {DATABASE}", f"{DATABASE}.service belongs to the service depot")
+        assert "gets a new ext4" in standby.run(f"{cams} --dry-run; test ! -e /srv/cams; test ! -e /etc/twinvol/cams.json")
+        assert json.loads(standby.run("twinvol status cams --json"))["used_bytes"] == 0
+
+
+@scenario
+def package_update(depot, seller, standby):
+    """U9: a package's script starts its unit, which must neither fail nor run. The guard is one of 0.3.0's."""
+    guard = "/etc/systemd/system/postgresql.service.d/twinvol-service-depot.conf"
+    standby.run(f"sed -i s/^Condition/Assert/ {guard}; systemctl daemon-reload; systemctl restart {RUNNER}")
+    until("the runner has renewed it", lambda: standby.attempt("invoke-rc.d postgresql start").returncode == 0, 60)
+    standby.run("DEBIAN_FRONTEND=noninteractive /var/lib/dpkg/info/postgresql-15.postinst configure 15.0; sync")
+    assert not is_active(standby, "postgresql") and not is_active(standby, DATABASE)
+
+
+@scenario
+def btrfs(depot, seller, standby):
+    """U1: no new service takes it. One that 0.3.0 has set sells, warns, and loses no closed file at a shutdown."""
+    cams = "twinvol service set cams --mount /srv/cams --mkdir --takeover never"
+    image = seller.work / "btrfs"
+    host(f"rm -f {image}; truncate -s 128M {image}; mkfs.btrfs -Mq {image} >/dev/null; gzip -f1 {image}")
+    with second_volume(depot, seller, standby), open(f"{image}.gz") as packed:
+        seller.run("zcat | dd of=/root/fs bs=1M iflag=fullblock conv=sparse; twinvol import cams /root/fs --yes", stdin=packed)
+        refused(seller, cams, "holds btrfs, which twinvol cannot shut down safely")
+        seller.run("""mkdir /srv/cams; sed s/depot/cams/g /etc/twinvol/depot.json |
+            jq '.file_system = "btrfs" | .plan.units = [] | .plan.address = null | del(.named, .minor)' >/etc/twinvol/cams.json
+            systemctl start twinvol-service@cams""")
+        until("it sells and warns", lambda: re.search("(?s)serving.*SERVICE_UNSAFE.*btrfs", seller.attempt("twinvol service status cams").stdout))
+        for guest in (seller, standby):
+            assert "WARNING: the volume holds btrfs" in guest.run(f"{cams} 2>&1")
+        seller.run("mount --mkdir --bind /srv/cams /mnt/kiosk")
+        refused(seller, "twinvol service stop cams", "the mount /mnt/kiosk")
+        # The next commit of its own would come after 30 s.
+        seller.run(f"""sync /mnt/kiosk; systemctl stop --no-block twinvol-service@cams
+            for i in $(seq 999); do echo sold >/mnt/kiosk/$i || break; echo $i; sleep 0.5; done >/root/written; umount /mnt/kiosk""")
+        until("it has moved", lambda: standby.attempt("mountpoint /srv/cams").returncode == 0)
+        written = set(seller.run("cat /root/written").split())
+        sold = "cd /srv/cams; grep -ls sold * || true"
+        assert written and written <= set(standby.run(sold).split())
+        manual = (Path(__file__).parents[2] / "docs/service.md").read_text().split("## File systems")[1].split("##")[0]
+        standby.run("\n".join(re.findall(r"a\$ sudo (.*)", manual)).replace("depot", "cams"))
+        assert "WARNING" not in standby.run(f"{cams} 2>&1; twinvol service start cams; rm /var/tmp/*.img")
+        assert standby.run("findmnt -no FSTYPE /srv/cams") == "ext4" and written <= set(standby.run(sold).split())
 
 
 @scenario
@@ -469,6 +632,24 @@ def cut_fibre(depot, seller, standby):
 
 
 @scenario
+def dropped_probes(depot, seller, standby):
+    """U3: the switch drops ARP frames from 0.0.0.0, and announcements too, so that nothing is overheard."""
+    starts = depot.audited(standby, "start")
+    standby.run(f"{SET} --takeover 10s")
+    with dropping_arp("arp saddr ip 0.0.0.0"):
+        host(f"nft add rule bridge switch frames arp operation request arp saddr ip {ADDRESS} drop")
+        cut("fibre")
+        time.sleep(40)
+        assert depot.audited(standby, "start") == starts and depot.service(standby) == "standby"
+        cut("fibre", False)
+        depot.await_state("connected")
+    standby.run(f"{SET}; sync")
+    with dropping_arp('iifname "tills-*" ether type arp'):
+        until("both warn", lambda: all("SERVICE_UNSAFE" in it for it in depot.on_both(depot.alarms)), 60)
+    until("both are well", lambda: not any("SERVICE_UNSAFE" in it for it in depot.on_both(depot.alarms)))
+
+
+@scenario
 def flaps(depot, seller, standby):
     connections, starts = depot.till.connections, depot.audited(standby, "start")
     for flap in range(40):
@@ -548,6 +729,20 @@ def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
     assert "has the address too, and has written more" in stop[0]["reason"], stop
     print(f"  {stop[0]['reason']}")
     reunite(depot, standby)
+
+
+@scenario
+def beside_the_last_runner(depot, seller, standby):
+    """An upgrade leaves the seller's runner as it is. That one and this release's each make way for the other."""
+    drop_in = f"/run/systemd/system/{RUNNER}.service.d/earlier.conf"
+    with open(os.environ["EARLIER_RELEASE"]) as binary:
+        standby.run(rf"""install -D /dev/stdin /opt/earlier/twinvol
+            printf '[Service]\nExecStart=\nExecStart=/opt/earlier/twinvol service run depot\n' | install -Dm644 /dev/stdin {drop_in}
+            systemctl daemon-reload; systemctl restart {RUNNER}""", stdin=binary)
+    for frozen in (seller, standby):
+        assert depot.settle()[0] is frozen
+        freeze_in_a_cut(depot, frozen, depot.other(frozen), frozen.process.send_signal, SIGSTOP, SIGCONT)
+    standby.run(f"rm {drop_in}; systemctl daemon-reload; systemctl restart {RUNNER}")
 
 
 @scenario
@@ -631,6 +826,16 @@ def unreachable(depot, seller, standby):
     seller.run("ip link set eth2 up")
     await_alarm(False)
     assert depot.audited(seller, "start") == starts
+
+
+@scenario
+def lost_carrier(depot, seller, standby):
+    """K39: the seller's cable to the tills is pulled."""
+    seller.tell_hypervisor("set_link tills off")
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    depot.await_sales()
+    assert depot.audited(seller, "move")[-1]["asker"]["name"] == "twinvol"
+    seller.tell_hypervisor("set_link tills on")
 
 
 @scenario
@@ -741,6 +946,7 @@ def two_sellers(depot, seller, standby):
     cut_both(False)
     depot.await_state("diverged")
     until("the later seller has stopped", lambda: depot.service(standby) == "standby")
+    print(f"  {depot.audited(standby, 'stop')[-1]['reason']}")
     assert tills[0].connections == 1, "the earlier seller was disturbed"
     for till in tills:
         till.close()
