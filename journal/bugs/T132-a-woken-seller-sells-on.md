@@ -1,6 +1,6 @@
 # T132: A woken seller sells on beside one that tells nothing
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -24,3 +24,7 @@ Beside 0.2.0 two runs look alike. The seller is cut off from both networks, paus
 ## Cost
 
 One more byte in the padding of a seller's ARP questions, which it now asks during its start too. The woken seller may make way for one whose start then fails.
+
+## In 0.4.0
+
+Nothing runs beside 0.2.0, and [the count](../two-sellers.md) is in the question itself, so the padding may be dropped. The tests are `a_message_is_heard_where_the_padding` and, installed, `beside_the_last_runner`. Beside a daemon of 0.3.0, two sellers settle only when linked.

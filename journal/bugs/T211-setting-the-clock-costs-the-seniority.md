@@ -1,6 +1,6 @@
 # T211: Setting the clock makes the real seller the later one
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -22,3 +22,7 @@ A step counts only if the hardware clock then differs from the system's. A machi
 ## Cost
 
 A suspension is missed if the guest's clock is put right before the daemon hears the runner's next report. Setting a hardware clock that keeps local time still counts as an outage.
+
+## In 0.4.0
+
+No clock decides any more: of two sellers, [the one that has written more](../two-sellers.md) goes on. The code that read the clocks is gone, with its test.

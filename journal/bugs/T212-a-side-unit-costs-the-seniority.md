@@ -1,6 +1,6 @@
 # T212: A minor unit's crash loop makes the real seller the later one
 
-Status: open
+Status: fixed
 Found by: an independent test of the service's fixes, on two guests.
 
 ## How it showed
@@ -23,3 +23,7 @@ But an independent test then saw a healthy node make way for a looping one, whic
 ## Cost
 
 None, since nothing was changed.
+
+## In 0.4.0
+
+Of two sellers, [the one that has written more](../two-sellers.md) goes on, unless it has failed three times. `one_restart_for_a_crashing_unit_costs_no_seniority` now passes.

@@ -8,7 +8,7 @@ These K bugs have no file:
 |---|---|
 | K24 | open by decision: a depot must sell |
 | K31 | no bug; see [K28](K28-needless-alarms-after-restores.md) |
-| K36, K39 | open; a fix would be a feature |
+| K36 | open; a fix would be a feature |
 | K50, K51 | open; they are missed times and sizes, and there was no time for them |
 | K54, K55 | open, with expected failures; there was no time for them |
 | K56 to K59 | fixed in the documents |

@@ -1,0 +1,24 @@
+# K39: The service does not notice a hung unit, or leave a seller without its cable
+
+Status: open in part
+Found by: the records of 0.2.0.
+
+## How it showed
+
+A seller whose card had no link raised an alarm, and kept the service. A unit that hangs raises none.
+
+## Cause
+
+The seller did not know whether the standby had a cable. A unit that is idle and one that hangs look alike to systemd.
+
+## Fix
+
+The standby tells what it finds at the address. Once the seller has had no link for `--takeover`, and the standby has had one all that time, the seller asks for an ordinary move. A hung unit needs `WatchdogSec=`.
+
+## Test
+
+`the_service_leaves_a_seller_that_has_lost`, `a_seller_without_the_tills_network_stays`, `a_switch_that_comes_back`; installed, `lost_carrier`, and `hung_unit`, which expects no alarm.
+
+## Cost
+
+A move needs a level pair, and a standby with this release's runner.

@@ -1,0 +1,24 @@
+# Of two sellers, the one that has written more goes on
+
+## The problem
+
+0.3.0 let the seller go on that had served for longer without an outage. That needed a guess at each kind of outage, from the system's clock, the hardware clock and the units' crashes. Each guess was wrong somewhere. Setting the clock took 921 of a cut's 922 sales out of the live database ([T211](bugs/T211-setting-the-clock-costs-the-seniority.md)), and a minor unit's crashes took 2,508 of 2,509 ([T212](bugs/T212-a-side-unit-costs-the-seniority.md)).
+
+## The options
+
+| Option | |
+|---|---|
+| Count a crashing unit's time as served | Mended T212, but a node whose database kept crashing then beat a sound one. It is in `experiments/` |
+| Count sales | No node can: a database and a minor unit look alike to the runner |
+| A fixed priority | Not built. It takes the sales from the tills whenever the other node has them |
+| **Count lone writes** | Chosen. The history has them already, they outlast a restart, and no clock is read |
+
+A node counts its writes beyond the last common one, less those that it had when it last stood by. The order is: has its device, has not failed three times, has written more. This removed the clocks and the outages, about 150 lines.
+
+## Without the link
+
+Each seller's ARP questions carry its count. A count only grows, and what is heard is never newer than the truth, so the two never both make way.
+The count is in the target hardware address, after two bytes that mark it, so a network may drop the padding. Its 32 bits stop at their maximum, which can only keep both selling until they meet.
+
+It is repeated in the padding, as milliseconds, where 0.3.0's runner sends and reads it. So a seller's old runner, which an upgrade leaves running, works for the new daemon.
+A daemon of 0.3.0 sends a time there, so a node makes way only for a peer that has been seen to count writes.
