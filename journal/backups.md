@@ -49,3 +49,19 @@ One connection costs nothing here. For 1 GiB holding 512 MiB, in memory, with a 
 An instant that is given up fails its reads, and keeps its connection. Closing that would invite a reconnect, to another moment. A client that reconnects by itself after a restart cannot be told from a new one.
 
 An export used to end by itself, and a connection need not. So an instant now gives way to a fetch too, but only if that would make it fit. Otherwise a diverged node with no room for a replica could never finish a backup.
+
+## Read from its start
+
+0.3.0 guessed when a backup had reconnected, from processes, addresses, clocks and a file of notes. Each fix left or caused another bug: K35, T201, T202, T243, T244, T246 and T249.
+
+| Option | Outcome |
+|---|---|
+| Go on guessing | With ten chains of stock tools through a relay that forks, 11 of 40 runs with a broken connection were torn, and exited 0 |
+| Remove `NAME@now` | Exact, but it stops every nightly `nbdcopy` |
+| A request may begin only where its connection has been | None of 40 torn. Without a break, 27 of 30 are whole, and nbdkit's `partition` filter is refused |
+
+The last was taken. It keeps one number for each connection, and removed 275 lines for 99. A request at offset 0 is answered before any later one, or a tool could have only that one left to repeat.
+A snapshot's name can also come to mean another moment, so the store keeps the last 512 names, and one that is used again falls under the same rule. Its `uri` then goes by its id.
+
+A review found two gaps, which stay. A tool that reconnects before its first read is answered may keep the old connection's map. If all its data then lies in one run from the start, and it asks for no further map,
+it misses what was written into the hole after that. To the node it is a new reader of the volume's start. And the names are those of the node that takes the snapshot, so a new disk, or one that has run only 0.3.0, knows of none.

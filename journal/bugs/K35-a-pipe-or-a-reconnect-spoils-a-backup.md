@@ -1,6 +1,6 @@
 # K35: A pipe can spoil a chain, and a reconnect tears `NAME@now`
 
-Status: open in part
+Status: fixed
 Found by: a review of the documents.
 
 ## How it showed
@@ -40,3 +40,8 @@ any backup from a remote client's address.
 At first only one connection failed. nbdkit's retry filter got through with its second, a probe used the note up, and a
 remote `nbdcopy` renewed it with each failure. Now the note ends two minutes after the first error. A reconnection while
 the old connection still seems open looks like a second backup, and is not caught.
+
+## The fix of 0.4.0
+
+The notes are gone: [`NAME@now` is read from its start](../backups.md#read-from-its-start). What is left are two limits. A pipe to a new file looks like one over a chain's base, so only a restore shows that. And a tool that goes back to the
+start on a new connection looks like a new backup, even if it keeps the old connection's map of holes.

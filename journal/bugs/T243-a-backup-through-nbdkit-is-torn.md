@@ -1,6 +1,6 @@
 # T243: A backup through nbdkit is torn
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the operator's tools.
 
 ## How it showed
@@ -26,3 +26,7 @@ A disconnect by a process called `nbdkit` counts as a hang-up, as in [T202](T202
 ## Cost
 
 For an hour, each backup through that nbdkit must begin where the last began. That is open as [T249](T249-a-read-through-nbdkit-fails-the-next-backup.md).
+
+## The fix of 0.4.0
+
+[`NAME@now` is read from its start](../backups.md#read-from-its-start), whoever relays it. No process is told by its name any more.

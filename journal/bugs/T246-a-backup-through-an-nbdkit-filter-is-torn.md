@@ -1,6 +1,6 @@
 # T246: A backup through nbdkit's partition filter is torn
 
-Status: open
+Status: fixed
 Found by: an independent test of the fixes to fences and backups.
 
 ## How it showed
@@ -15,10 +15,10 @@ The filter reads the partition table at offset 0 on every connection. [T243](T24
 
 T243's test used no filter.
 
-## Why it stays
+## Fix
 
-No fix was tried, for lack of time. To count each of nbdkit's disconnects as a break should close it, but would fail the next plain backup through that nbdkit, and so widen [T249](T249-a-read-through-nbdkit-fails-the-next-backup.md).
+[`NAME@now` is read from its start](../backups.md#read-from-its-start). The filter skips from the table to its partition, and so fails at once. It works on a snapshot.
 
 ## Test
 
-`a_backup_through_nbdkits_partition_filter_gets_no_later_moment` is expected to fail.
+`a_backup_through_nbdkits_partition_filter_gets_no_later_moment`.

@@ -1,6 +1,6 @@
 # T249: A finished read through nbdkit fails the next backup
 
-Status: open
+Status: fixed
 Found by: an independent test of the fixes to fences and backups.
 
 ## How it showed
@@ -15,10 +15,10 @@ The fix of [T243](T243-a-backup-through-nbdkit-is-torn.md) caused it. Each disco
 
 T243's test expects that error: its reader disconnects and then reads elsewhere.
 
-## Why it stays
+## Fix
 
-nbdkit sends the node the same requests whether its client finished or broke off. No fix was tried. T243's fix stays, since a torn backup is worse than an error.
+[`NAME@now` is read from its start](../backups.md#read-from-its-start), and nothing outlasts a connection. The spot read itself now fails, with the reason in the log.
 
 ## Test
 
-`a_finished_read_through_nbdkit_fails_no_later_backup` is expected to fail.
+`a_finished_read_through_nbdkit_fails_no_later_backup`.

@@ -1,6 +1,6 @@
 # T55: The nightly job backs up a standby whose daemon is down
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the fixes to backups and import.
 
 ## How it showed
@@ -49,3 +49,10 @@ Both count now.
 ## Why the rest stays
 
 Two runs look alike. In both, `b` stops, then `a` stops, and `b` exports. In one, `a` sells in between. `b` has the same files and gets the same reset in both, and O11 demands an image in the run without a sale. A firewall that rejects sends that reset too.
+
+## The fix of 0.4.0
+
+A refused connection proves nothing, so only the peer's word counts, or the operator's `--cold` where the peer cannot be asked. O11 says so now, and both expected failures pass.
+
+The peer also names the writes that it has. A standby whose whole machine has gone back lacks some that were mirrored, and is refused although the peer has written nothing alone. 0.3.0 names none, so beside it that case is not seen.
+Tests: `a_stopped_pair_is_exported_on_the_operators_word_and_only_to_a_new_file`, `a_stopped_standby_whose_machine_has_gone_back_gives_no_backup`.

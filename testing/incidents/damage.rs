@@ -496,3 +496,22 @@ fn a_disk_that_hangs_under_hundreds_of_reads_does_not_stop_its_nodes_loop() {
     pair.wait_for("connected");
     pair.assert_level(&record);
 }
+
+#[test]
+fn a_salvage_around_a_ruined_merge_has_both_sides_sales_or_says_that_it_may_not() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    let [_, on_b] = diverge_by_turns(&pair, 0..10, 100..110);
+    resolve(&pair.a, "a", &["--merge"]).ok();
+    pair.wait_for("connected");
+    Record::written(&pair.a, [200]);
+    pair.b.stop();
+    pair.a.stop();
+    let image = pair.scratch().join("salvage.img");
+    salvage_around_each_head(&pair.a, &image, |outcome| {
+        let mut sale = [0; 4096];
+        File::open(&image).unwrap().read_exact_at(&mut sale, 100 * BLOCK).unwrap();
+        assert!(sale[..] == on_b.content(100) || outcome.stderr.contains("a merge"), "{outcome:?}");
+    });
+    pair.b.run("export", &[text(&image), "--cold"]).ok();
+    on_b.assert_in_image(&image);
+}

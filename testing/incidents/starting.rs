@@ -184,3 +184,52 @@ fn an_export_of_a_stopped_node_gives_way_to_its_daemon() {
     assert_eq!(ended.status.code(), Some(1));
     assert_mentions(&String::from_utf8_lossy(&ended.stderr), "the daemon is starting");
 }
+
+/// U7.
+#[test]
+fn the_export_that_a_refused_start_advises_finishes_beside_further_tries() {
+    for option in ["--salvage", "--zero-unreadable"] {
+        let pair = depot().size_bytes(64 * MIB).config("peer_search = '100ms'").start();
+        let (data, image) = (data_dir(&pair.a), pair.scratch().join("rescue.img"));
+        let mut record = Record::written(&pair.a, 0..100);
+        if option == "--salvage" {
+            pair.a.stop();
+            (0..2).for_each(|it| flip_bit(&data.join("log"), it * BLOCK + 20 + it));
+        } else {
+            sweep(&pair.a);
+            record = Record::written(&pair.a, 0..10);
+            pair.a.stop();
+            let blocks = fs::File::options().write(true).open(data.join("blocks")).unwrap();
+            blocks.set_len(16 * BLOCK).unwrap();
+        }
+        pair.a.try_start().expect_err("its store is damaged");
+        assert_mentions(&pair.a.log_tail(1), &format!("export {option}"));
+
+        let mut export = pair.a.twinvol("export");
+        let mut export = export.args(["-", "--salvage"]).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut output, mut bytes) = (export.stdout.take().unwrap(), vec![0]);
+        output.read_exact(&mut bytes).unwrap();
+        pair.a.try_start().expect_err("its store is still damaged");
+        // The refill need not wait for the export.
+        fs::rename(&data, pair.scratch().join("kept")).unwrap();
+        pair.a.start();
+        pair.wait_for("connected");
+        output.read_to_end(&mut bytes).unwrap();
+        assert!(export.wait().unwrap().success(), "it gave way to a start that was refused");
+        fs::write(&image, bytes).unwrap();
+        record.assert_in_image(&image);
+    }
+}
+
+#[test]
+fn a_salvage_of_a_sound_store_gives_way_to_its_daemon() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..4000);
+    pair.a.stop();
+    let mut export = pair.a.twinvol("export");
+    let mut export = export.args(["-", "--salvage"]).stdout(Stdio::piped()).spawn().unwrap();
+    export.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    pair.a.start();
+    pair.assert_level(&record);
+    assert_eq!(export.wait().unwrap().code(), Some(1));
+}

@@ -152,7 +152,7 @@ impl args::Node {
 
 fn give_way() -> ! {
     let message = "twinvol: the daemon is starting and needs the store, so this command has not \
-                   finished; run it again\n";
+                   finished; run it again, and if the daemon keeps failing to start, stop its unit first\n";
     let _nobody_may_be_reading = rustix::io::write(std::io::stderr(), message.as_bytes());
     std::process::exit(1)
 }

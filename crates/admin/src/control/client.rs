@@ -13,7 +13,14 @@ use crate::report::Report;
 
 /// For queries that a running daemon answers at once. The others take as long as they take.
 const PROMPT_ANSWER: Duration = Duration::from_secs(10);
-const LOST: &str = "the daemon went away before it answered; see its log, and `twinvol status`";
+
+#[derive(Debug, thiserror::Error)]
+#[error("the daemon went away before it answered; see its log, and `twinvol status`")]
+pub struct Lost;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the daemon does not answer; it may be paused or still starting: see its log")]
+pub struct Silent;
 
 pub struct Connection(BufReader<UnixStream>);
 
@@ -79,7 +86,7 @@ impl Connection {
             Ok(user) if decides => Query::Sudo { user, query: query.clone().into() },
             _ => query.clone(),
         };
-        write_line(self.0.get_mut(), &query).context(LOST)?;
+        write_line(self.0.get_mut(), &query).context(Lost)?;
         self.next_response()
     }
 
@@ -87,21 +94,21 @@ impl Connection {
         let mut line = String::new();
         match self.0.read_line(&mut line) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                bail!("the daemon does not answer; it may be paused or still starting: see its log")
+                bail!(Silent)
             }
-            read => read.context(LOST)?,
+            read => read.context(Lost)?,
         };
         match serde_json::from_str(&line) {
             Ok(Response::Error(message)) => bail!(message),
             Ok(response) => Ok(response),
-            Err(_) if !line.ends_with('\n') => bail!(LOST),
+            Err(_) if !line.ends_with('\n') => bail!(Lost),
             Err(error) => Err(unexpected().context(error)),
         }
     }
 
     /// The bytes that follow a [`Response::Data`].
     pub fn read_data(&mut self, into: &mut [u8]) -> Result<()> {
-        self.0.read_exact(into).context(LOST)
+        self.0.read_exact(into).context(Lost)
     }
 
     /// For a query that goes on in a protocol of its own.

@@ -47,6 +47,7 @@ use super::resync_rate::ResyncRate;
 use super::scrub::ScrubSaver;
 use super::waiter::Waiter;
 use super::{notices, token};
+use crate::link::key_check::Written;
 use crate::service::ServiceDriver;
 
 /// The most that a turn reads of the link, and of a large write. Short turns keep both nodes and both
@@ -331,9 +332,12 @@ impl EventLoop {
         self.disk.answer_probes(&mut self.node, self.stop.is_running());
         let (pair, share) = (self.link.pair_id(), self.node.share());
         let budget = self.machine.as_mut().and_then(|machine| machine.pay(pair, share));
-        self.link.set_ahead(self.node.has_lone_writes());
         let wish = self.wish_for_link();
-        if let Some(up) = self.link.connect(now, wish, self.poll.registry(), &mut self.scratch) {
+        let written =
+            Written { has_lone_writes: self.node.has_lone_writes(), tip: self.node.tip() };
+        if let Some(up) =
+            self.link.connect(now, wish, written, self.poll.registry(), &mut self.scratch)
+        {
             // The meeting decides whether a fetch fits, and something else may just have taken the room.
             self.disk.gauge.refresh();
             self.node.handle(now, up);

@@ -14,9 +14,11 @@ use twinvol_admin::tls::{self, Credentials, Door};
 use twinvol_host::directory::addresses::MAX_PATHS;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::system::net::Stream;
+use twinvol_mirror::Tip;
 
 use super::connection::{Connection, LinkName};
 use super::frame::{self, Inbox, Received, Signal};
+use super::key_check::Written;
 use super::{key_check, key_proof, packets};
 
 /// Each origin has its own bounds, so a flood of one kind leaves room for the others.
@@ -49,11 +51,11 @@ pub(super) struct Layout {
 
 /// What this node has, and wants.
 #[derive(Clone, Copy)]
-pub(super) struct Stance {
+pub(super) struct Stance<'a> {
     pub(super) own_key: PublicKey,
     pub(super) addresses: usize,
     pub(super) wish: Wish,
-    pub(super) is_ahead: bool,
+    pub(super) written: Written<&'a Tip>,
     pub(super) link: Option<(LinkName, Layout)>,
 }
 
@@ -160,7 +162,7 @@ impl Candidate {
     pub(super) fn advance(
         &mut self,
         now: Duration,
-        stance: Stance,
+        stance: Stance<'_>,
         stands_back: bool,
         credentials: &Credentials,
         scratch: &mut [u8],
@@ -184,7 +186,7 @@ impl Candidate {
             return self.receive_newcomer(door).map(|()| None);
         }
         if tls::has_passed_key_check(connection) {
-            self.send(&key_check::answer(stance.is_ahead))?;
+            self.send(&key_check::answer(stance.written))?;
             return Err(io::Error::other("it was only a check of a key"));
         }
         let choice = match tls::peer_key(connection)? {
@@ -211,7 +213,7 @@ impl Candidate {
     fn converse(
         &mut self,
         now: Duration,
-        stance: Stance,
+        stance: Stance<'_>,
         confirms: bool,
         stands_back: bool,
     ) -> io::Result<Option<Choice>> {
@@ -259,7 +261,7 @@ impl Candidate {
     }
 
     /// The longer list of addresses counts, or else that of the node whose dial has just got through.
-    fn layout(&self, stance: Stance, offer: Offer) -> Layout {
+    fn layout(&self, stance: Stance<'_>, offer: Offer) -> Layout {
         let has_dialled = self.origin == Origin::Dialled;
         match (stance.addresses, has_dialled) > (offer.addresses, !has_dialled) {
             true => Layout { paths: stance.addresses, path: self.path, is_ours: true },
@@ -294,7 +296,7 @@ impl Offer {
     }
 }
 
-fn joined_path(join: &[u8], stance: Stance) -> io::Result<Choice> {
+fn joined_path(join: &[u8], stance: Stance<'_>) -> io::Result<Choice> {
     match (join.split_first(), stance.link) {
         (Some((&path, name)), Some((own_name, Layout { paths, is_ours: false, .. })))
             if paths > 1

@@ -86,7 +86,9 @@ impl End {
         });
         self.link.send();
         self.link.send_bulk();
-        let made = self.link.connect(self.now, Wish::Wanted, self.poll.registry(), &mut scratch);
+        let written = Written { has_lone_writes: false, tip: &Tip::default() };
+        let made =
+            self.link.connect(self.now, Wish::Wanted, written, self.poll.registry(), &mut scratch);
         if let Some(Event::LinkUp(id)) = made {
             self.up = Some(id);
             self.links_made += 1;

@@ -24,11 +24,18 @@ impl Directory {
         })
     }
 
-    /// `give_way` ends the process, which may be stuck on a pipe. Only that frees the store, so nothing
-    /// is read once the daemon writes.
     pub fn lock_to_read(&self, give_way: fn() -> !) -> Result<Lock> {
         let lock = self.lock()?;
-        let held = Arc::downgrade(&lock.file);
+        lock.give_way_to_daemon(give_way)?;
+        Ok(lock)
+    }
+}
+
+impl Lock {
+    /// `give_way` ends the process, which may be stuck on a pipe. Only that frees the store, so nothing
+    /// is read once the daemon writes.
+    pub fn give_way_to_daemon(&self, give_way: fn() -> !) -> Result<()> {
+        let held = Arc::downgrade(&self.file);
         thread::Builder::new().name("lock".into()).spawn(move || {
             // A short reading gets the time to finish.
             let mut was_wanted = false;
@@ -40,7 +47,7 @@ impl Directory {
                 thread::sleep(LOOK_EVERY);
             }
         })?;
-        Ok(lock)
+        Ok(())
     }
 }
 

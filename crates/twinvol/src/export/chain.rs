@@ -15,7 +15,9 @@ use twinvol_store::BLOCK_BYTES;
 use super::full::{self, ReadSnapshot};
 use super::image::Image;
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
+use super::tables::Tables;
 
+const SECTOR_BYTES: usize = 512;
 /// A longer one has a loop.
 const LONGEST_CHAIN: usize = 10_000;
 const REMEDY: &str = "name the right one with --backing, or take a full backup";
@@ -53,6 +55,26 @@ fn is_same(a: &Path, b: &Path) -> bool {
     a.is_some() && a == b
 }
 
+/// The backups beside it that name it as their older one.
+fn lying_over(file: &Path) -> impl Iterator<Item = (PathBuf, Label)> {
+    let others = file.with_file_name(".").read_dir().into_iter().flatten().flatten();
+    let labelled =
+        others.filter_map(|it| Some((it.file_name().into(), header_of(&it.path()).ok()??.label)));
+    labelled.filter(|(_, label)| is_same(&beside(file, &label.backing), file))
+}
+
+/// 0.3.0 wrote raw data under any name, and a base that is made again must be what its chain expects.
+pub(super) fn format_of_full(file: &Path) -> Format {
+    let expected = lying_over(file).next().map(|(_, label)| label.format);
+    expected.or(Format::by_name(file)).unwrap_or(Format::Raw)
+}
+
+/// Whether it is a qcow2 image of that length, with no older one under it.
+pub(super) fn is_full_of_length(file: &Path, length: u64) -> bool {
+    file.metadata().is_ok_and(|it| it.len() == length)
+        && header_of(file).is_ok_and(|it| it.is_some_and(|it| it.label.backing.is_empty()))
+}
+
 /// Before a name is given to a backup. One that is missing under a chain may be made again.
 pub(super) fn check_nothing_lies_over(
     file: &Path,
@@ -60,15 +82,14 @@ pub(super) fn check_nothing_lies_over(
     format: Format,
 ) -> Result<()> {
     let is_free = !file.metadata().is_ok_and(|it| it.len() > 0);
-    for other in file.with_file_name(".").read_dir().into_iter().flatten().flatten() {
-        let Ok(Some(Header { label, .. })) = header_of(&other.path()) else { continue };
+    for (other, label) in lying_over(file) {
         let is_meant =
             label.format == format && label.since.is_some_and(|it| Some(it.0) == snapshot);
         ensure!(
-            (is_free && is_meant) || !is_same(&beside(file, &label.backing), file),
+            is_free && is_meant,
             "the incremental backup {} lies over {}, and would be spoilt; choose another name, or \
              remove that one first",
-            other.file_name().display(),
+            other.display(),
             file.display()
         );
     }
@@ -96,7 +117,7 @@ pub(super) fn label(
     );
     let older = beside(&args.file, &backing);
     let format = format_of(&older, since)?;
-    check_chain(&args.file, older.clone(), format, since)?;
+    check_chain(&args.file, older.clone(), format, since, read)?;
     check_is_of(&older, format, since, read)?;
     let snapshot = snapshot.map(SnapshotReport::copy_id).transpose()?;
     Ok(Label { format, backing, snapshot, since: Some((since.copy_id()?, since.size_bytes)) })
@@ -146,20 +167,18 @@ fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
 }
 
 fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {
-    let (path, ending) = (older.display(), older.extension().and_then(OsStr::to_str));
+    let (path, named) = (older.display(), Format::by_name(older));
     if let Some(length) = length_of(older)? {
         // A raw image may well begin like one.
         let is_qcow2 = header_of(older).with_context(|| cannot_read(older))?.is_some()
-            && (ending == Some("qcow2") || length != since.size_bytes);
+            && (named == Some(Format::Qcow2) || length != since.size_bytes);
         return Ok(if is_qcow2 { Format::Qcow2 } else { Format::Raw });
     }
-    let format = match ending {
-        Some("qcow2") => Format::Qcow2,
-        Some("img" | "raw") => Format::Raw,
-        _ => bail!(
-            "{path} cannot be read here, so its name must show its format; end a full backup's in \
-             .img or .raw, and an incremental one's in .qcow2"
-        ),
+    let Some(format) = named else {
+        bail!(
+            "{path} cannot be read here, so its name must show its format; end a raw backup's in \
+             .img or .raw, and any other's in .qcow2"
+        )
     };
     eprintln!(
         "It lies over {path}, as {}, which is not here to be checked. If the backup of {} is another: \
@@ -176,8 +195,9 @@ fn check_chain(
     mut older: PathBuf,
     mut format: Format,
     since: &SnapshotReport,
+    read: ReadSnapshot,
 ) -> Result<()> {
-    let mut size_bytes = since.size_bytes;
+    let (mut size_bytes, mut above) = (since.size_bytes, Vec::new());
     for _ in 0..LONGEST_CHAIN {
         ensure!(
             !is_same(&older, file),
@@ -188,7 +208,13 @@ fn check_chain(
         let Some(length) = length_of(&older)? else { return Ok(()) };
         let broken = format!("{} is cut short, compressed or no backup; {REMEDY}", older.display());
         if format == Format::Raw {
-            ensure!(length >= size_bytes && length.is_multiple_of(BLOCK_BYTES as u64), broken);
+            ensure!(length.is_multiple_of(BLOCK_BYTES as u64), broken);
+            // `qemu-img rebase` may have put an increment over a base from before a growth.
+            let is_whole = length >= size_bytes
+                || (!above.is_empty()
+                    && (full::marked_snapshot(&File::open(&older)?).is_some()
+                        || has_all_beyond(length, &above, since, read)?));
+            ensure!(is_whole, broken);
             return Ok(());
         }
         let header = header_of(&older).with_context(|| cannot_read(&older))?;
@@ -203,11 +229,34 @@ fn check_chain(
             return Ok(());
         }
         size_bytes = label.since.map_or(BLOCK_BYTES as u64, |it| it.1);
+        above.push(older.clone());
         // Or the path would grow with each file.
         let directory = older.with_file_name(".").canonicalize()?;
         (older, format) = (directory.join(OsStr::from_bytes(&label.backing)), label.format);
     }
     bail!("the backups under {} lie over each other in a loop; {REMEDY}", older.display())
+}
+
+/// Whether those increments have all of the snapshot's data from that offset on, and so need no more of a base.
+fn has_all_beyond(
+    from: u64,
+    increments: &[PathBuf],
+    snapshot: &SnapshotReport,
+    read: ReadSnapshot,
+) -> Result<bool> {
+    let mut all = increments.iter().map(|it| Tables::open(it)).collect::<io::Result<Vec<_>>>()?;
+    let mut has_all = true;
+    read(snapshot.copy_id()?, &mut |offset, data| {
+        let sectors = data.unwrap_or(&[1; BLOCK_BYTES]).chunks(SECTOR_BYTES);
+        for (sector, at) in sectors.zip((offset..).step_by(SECTOR_BYTES)) {
+            if has_all && at >= from && sector.iter().any(|&it| it != 0) {
+                let mut found = all.iter_mut().map(|it| it.has_own(at));
+                has_all = found.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(has_all)
 }
 
 fn check_is_of(
@@ -216,10 +265,14 @@ fn check_is_of(
     since: &SnapshotReport,
     read: ReadSnapshot,
 ) -> Result<()> {
-    let (Some(length), id) = (length_of(older)?, since.copy_id()?) else { return Ok(()) };
-    let is_right = match format {
-        Format::Qcow2 => header_of(older)?.is_some_and(|it| it.label.snapshot == Some(id)),
-        Format::Raw => length == since.size_bytes && full::is_of(&File::open(older)?, id, read)?,
+    if length_of(older)?.is_none() {
+        return Ok(());
+    }
+    let increment =
+        header_of(older)?.filter(|it| format == Format::Qcow2 && !it.label.backing.is_empty());
+    let is_right = match increment {
+        Some(it) => it.label.snapshot == Some(since.copy_id()?),
+        None => full::is_of(older, format, since, read)?,
     };
     ensure!(
         is_right,

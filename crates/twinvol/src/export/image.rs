@@ -3,8 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::SystemTime;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use rustix::fs::SeekFrom;
@@ -16,6 +15,7 @@ use twinvol_mirror::{BackupFlaw, CopyId, Loss};
 use twinvol_store::BLOCK_BYTES;
 
 use super::draft::Draft;
+use super::occupant::Occupant;
 use super::overlay::Overlay;
 use super::qcow2::{Format, Label};
 use super::run::Run;
@@ -69,29 +69,23 @@ impl Output {
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
     pub(super) possible_losses: Vec<Loss>,
-    /// This node, if it is selling without the other.
+    /// This node, if it has sold without the other.
     pub(super) seller: Option<String>,
     /// What had the name before the image's moment. Anything else may be newer.
     earlier: Option<Occupant>,
     snapshot: Option<CopyId>,
     output: Output,
-    /// If it has only the changes since a snapshot.
+    format: Format,
+    /// If it is a qcow2 image.
     overlay: Option<Overlay>,
     size_bytes: u64,
     data_bytes: u64,
     unreadable_blocks: u64,
 }
 
-/// The inode and the time of a file that holds something.
-type Occupant = (u64, Option<SystemTime>);
-
-fn occupant(path: &Path) -> Option<Occupant> {
-    path.metadata().ok().filter(|it| it.len() > 0).map(|it| (it.ino(), it.modified().ok()))
-}
-
 impl<'a> Image<'a> {
     pub(super) fn begin(args: &'a args::Export) -> Result<Image<'a>> {
-        let earlier = occupant(&args.file);
+        let earlier = Occupant::of(&args.file);
         let destination = match Stream::open(&args.file)? {
             Some(stream) => {
                 fs::read_link(stream.link()).map_or(Ok(()), |it| check_not_a_nodes(args, &it))?;
@@ -112,6 +106,7 @@ impl<'a> Image<'a> {
             seller: None,
             snapshot: None,
             output,
+            format: Format::Raw,
             overlay,
             size_bytes,
             data_bytes,
@@ -130,18 +125,39 @@ impl<'a> Image<'a> {
         size_bytes: u64,
         changes: Option<Label>,
     ) -> Result<()> {
-        self.overlay = changes.map(|label| Overlay::new(label, size_bytes, self.is_stream()));
+        self.format = match changes {
+            Some(_) => Format::Qcow2,
+            None if self.is_stream() => Format::Raw,
+            None => chain::format_of_full(&self.args.file),
+        };
+        let label =
+            changes.or_else(|| (self.format == Format::Qcow2).then(|| Label::full(snapshot)));
+        self.overlay = label.map(|label| Overlay::new(label, size_bytes, self.is_stream()));
         (self.snapshot, self.size_bytes) = (snapshot, size_bytes);
-        self.check_spoils_no_chain()
+        self.check_spoils_no_chain()?;
+        if let Some(file) =
+            self.file().filter(|it| Format::by_name(it).is_some_and(|it| it != self.format))
+        {
+            eprintln!(
+                "WARNING: {} is {}, whatever its name says. Keep it at hand for the next --since, or rename it.",
+                file.display(),
+                self.format.name()
+            );
+        }
+        Ok(())
+    }
+
+    /// As far as that can be seen.
+    fn file(&self) -> Option<PathBuf> {
+        match &self.output.destination {
+            Destination::File(_) => Some(self.args.file.clone()),
+            Destination::Stream(it) => fs::read_link(it.link()).ok().filter(|it| it.is_file()),
+        }
     }
 
     fn check_spoils_no_chain(&self) -> Result<()> {
-        let file = match &self.output.destination {
-            Destination::File(_) => Some(self.args.file.clone()),
-            Destination::Stream(it) => fs::read_link(it.link()).ok().filter(|it| it.is_file()),
-        };
-        let format = if self.args.since.is_some() { Format::Qcow2 } else { Format::Raw };
-        file.map_or(Ok(()), |it| chain::check_nothing_lies_over(&it, self.snapshot, format))
+        let check = |it: PathBuf| chain::check_nothing_lies_over(&it, self.snapshot, self.format);
+        self.file().map_or(Ok(()), check)
     }
 
     /// What may lack writes is no backup, even in a new file: the job would never ask the other node.
@@ -159,8 +175,8 @@ impl<'a> Image<'a> {
         Ok(())
     }
 
-    /// A seller that has restarted or taken over cannot vouch for its peer, and so replaces nothing. But
-    /// its sales are on one disk, and the job has no better node to ask, so it does give a new file.
+    /// A node that has sold alone, but has restarted, taken over or lost its client, cannot vouch for its peer,
+    /// and so replaces nothing. But no other node can back up those sales, so it gives a new file or a pipe.
     pub(super) fn admit_flaw_of(
         &self,
         node: &str,
@@ -168,7 +184,9 @@ impl<'a> Image<'a> {
         words: impl std::fmt::Display,
     ) -> Result<()> {
         let is_sellers = flaw == BackupFlaw::Apart && self.seller.as_deref() == Some(node);
-        if !is_sellers || self.is_stream() || self.replaces_file() {
+        let overwrites =
+            matches!(&self.output.destination, Destination::Stream(it) if it.overwrites);
+        if !is_sellers || overwrites || self.replaces_file() {
             return self.admit_flaw(words);
         }
         eprintln!("WARNING: {words}.");
@@ -270,12 +288,14 @@ impl<'a> Image<'a> {
         let _or_it_is_compared =
             self.snapshot.filter(|_| !has_gaps).map(|it| full::mark(draft.file(), it));
         ensure!(
-            occupant(&args.file).is_none_or(|it| Some(it) == self.earlier),
+            Occupant::of(&args.file).is_none_or(|it| Some(it) == self.earlier),
             "{} was written during this export, and may be newer, so it is left as it is; export again",
             args.file.display()
         );
         // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
-        if self.data_bytes == 0 && args.since.is_none() && has_data(&args.file) {
+        let is_as_blank =
+            self.format == Format::Qcow2 && chain::is_full_of_length(&args.file, length);
+        if self.data_bytes == 0 && args.since.is_none() && !is_as_blank && has_data(&args.file) {
             self.admit_flaw(BLANK)?;
         }
         self.keep_image_of_lost_machine().map_err(failed)?;

@@ -1,4 +1,4 @@
-//! An incremental backup: where each changed block goes, in a file or a stream.
+//! A qcow2 backup: where each block goes, in a file or a stream.
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! The changes since an older backup, as a qcow2 image that lies over it. It is laid out in one pass,
+//! A qcow2 image: a full backup, or the changes that lie over an older one. It is laid out in one pass,
 //! so that it can go to a pipe:
 //!
 //! ```text
@@ -13,6 +13,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
@@ -30,10 +31,10 @@ const BITMAP_ENTRY_BYTES: u64 = 32;
 /// After these come the extensions, the end of those, and the backing file's name.
 const FIXED_BYTES: usize = 104;
 const HAS_BITMAPS: u64 = 1;
-const HAS_SUBCLUSTERS: u64 = 1 << 4;
+pub(super) const HAS_SUBCLUSTERS: u64 = 1 << 4;
 /// In an entry: nothing else refers to its cluster.
 const COPIED: u64 = 1 << 63;
-const READS_AS_ZEROS: u64 = 1;
+pub(super) const READS_AS_ZEROS: u64 = 1;
 /// QEMU bounds the L1 table. So a larger volume needs clusters of several blocks, with *subclusters*.
 const MOST_BYTES_IN_SMALL_CLUSTERS: u64 = 7 << 40;
 
@@ -48,7 +49,7 @@ pub(super) enum Format {
 
 /// What a header says of the image's place in a chain.
 pub(super) struct Label {
-    /// The older backup, as QEMU is to find it.
+    /// The older backup, as QEMU is to find it. A full one has none.
     pub(super) backing: Vec<u8>,
     pub(super) format: Format,
     /// The one that this is the backup of.
@@ -65,17 +66,31 @@ pub(super) struct Header {
     directory_end: u64,
 }
 
+impl Label {
+    pub(super) fn full(snapshot: Option<CopyId>) -> Label {
+        Label { backing: Vec::new(), format: Format::Raw, snapshot, since: None }
+    }
+}
+
 impl Format {
+    pub(super) fn by_name(file: &Path) -> Option<Format> {
+        match file.extension()?.to_str()? {
+            "qcow2" => Some(Format::Qcow2),
+            "img" | "raw" => Some(Format::Raw),
+            _ => None,
+        }
+    }
+
     pub(super) fn name(self) -> &'static str {
         ["raw", "qcow2"][self as usize]
     }
 }
 
-fn word(bytes: &[u8], at: usize) -> Option<u32> {
+pub(super) fn word(bytes: &[u8], at: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }
 
-fn long(bytes: &[u8], at: usize) -> Option<u64> {
+pub(super) fn long(bytes: &[u8], at: usize) -> Option<u64> {
     Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }
 
@@ -251,17 +266,22 @@ impl Layout {
         let ids = bytes_of([id(*snapshot), id(since)]);
         let ours = [ids, name.clone(), bytes_of([since_bytes.unwrap_or(0)])];
         let extensions = [
-            extension(BACKING_FORMAT, format.name().as_bytes()),
+            if name.is_empty() {
+                Vec::new()
+            } else {
+                extension(BACKING_FORMAT, format.name().as_bytes())
+            },
             extension(SNAPSHOT, &ours.concat()),
             extension(BITMAPS, &bytes_of([1 << 32, BITMAP_ENTRY_BYTES, bitmap_directory])),
             extension(0, &[]),
         ]
         .concat();
+        let name_offset = if name.is_empty() { 0 } else { FIXED_BYTES + extensions.len() };
         let short = |number: u64| small::<u32>(number).to_be_bytes();
         [
             &MAGIC[..],
             &short(3),
-            &((FIXED_BYTES + extensions.len()) as u64).to_be_bytes(),
+            &(name_offset as u64).to_be_bytes(),
             &short(name.len() as u64),
             &self.cluster_bytes.ilog2().to_be_bytes(),
             &self.size_bytes.to_be_bytes(),

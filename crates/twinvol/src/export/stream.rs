@@ -17,6 +17,8 @@ pub(super) struct Stream {
     /// It is the end of a regular file, as after the shell's `>`, so holes need not be written.
     keeps_holes: bool,
     is_on_disk: bool,
+    /// It is a disk, or lies before the end of a regular file.
+    pub(super) overwrites: bool,
 }
 
 impl Stream {
@@ -32,10 +34,13 @@ impl Stream {
             found.file_type().is_char_device() || !is_same(&found, &duplicate(io::stderr())?),
             "standard error goes to the same place, and would spoil the image; send it elsewhere"
         );
+        let is_at_end = found.is_file() && output.stream_position()? == found.len();
+        let is_on_disk = found.is_file() || found.file_type().is_block_device();
         Ok(Some(Stream {
             position: 0,
-            keeps_holes: found.is_file() && output.stream_position()? == found.len(),
-            is_on_disk: found.is_file() || found.file_type().is_block_device(),
+            keeps_holes: is_at_end,
+            is_on_disk,
+            overwrites: is_on_disk && !is_at_end,
             output,
         }))
     }
