@@ -66,7 +66,7 @@ Those are single runs on a disturbed host; a mistake in the script spoilt the re
 
 ## Choices
 
-- **A short image.** A raw image does not say how long it is. Accepting every short one would pass a broken pipe for a restore. So it needs a file system or a table that fits in it, a device, or `--size`.
+- **A short image.** A raw image does not say how long it is. Accepting every short one would pass a broken pipe for a restore. So it needs a file system or a table that fits in it, or `--size`. A device used to pass by itself, but a loop device on a broken download is as short as its file.
 - **Which old volume is needless.** "Any that is an untouched import" would drop Monday's image for Tuesday's. So the source must be the same too: its path, and the file system's or table's id. A pipe or device without an id always leaves a copy.
 - **Devices are read directly.** A mounted file system writes past the device's cache, so a second pass could read the first one's blocks.
 - **The peer keeps its own old volume as the copy.** At first it dropped that at its switch, and fetched it again: 1 GiB more for each that differed.

@@ -9,11 +9,8 @@ Seen once, in an independent test of the clients:
 
 From reading the operator's tools:
 
-- `import` takes a short device with no known layout, and `--size` skips the check of the length.
-- A snapshot named like a node may mean one thing to `mount`, and another to `release`.
 - On a stopped node, `invite` guesses the peer's name. Its token has the size from before `grow`. Tried: a node that joined so, under another name, got the whole grown volume.
 - The fleet says `separated`, and not `diverging`, if the only writer in a cut is on an accepted old disk. That repeats, and fits the manual's table.
-- A stopped standby whose whole machine has gone back exports old data, if its peer has no lone writes.
 - An import reads the volume's size once, before its prompt. Tried: after a `grow` and a sale in the new part during an import, both nodes had the new size, and the copy had the sale.
 
 From reading the core:

@@ -31,6 +31,8 @@ The same for an impatient node, which leaves such a link and says why. Its warni
 
 The warning outlasts its cause by up to 3 s more.
 
-## What is left
+## A long round trip
 
-A sound link that is within a write's due of 20 ms raises no warning, though it holds one writer to 50 writes a second.
+A sound link of just under 20 ms held one writer to 50 writes a second, with no warning. `LONG_ROUND_TRIP` now warns from 10 ms on. It goes by the kernel's shortest round trip, so neither load nor a queue raises it.
+That stops at a TCP relay, and lags a longer route by up to five minutes. The nodes' own echo would see both, but is measured only for two writers, and counts a busy peer too.
+Test: `health_warns_of_a_long_round_trip`.

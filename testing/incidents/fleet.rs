@@ -530,3 +530,55 @@ fn a_setting_for_a_pair_that_has_one_node_in_the_inventory_is_not_called_done() 
     let (code, steps) = fleet.json(&["set", "--all", "reserve=5%", "--yes"]);
     assert_eq!((code, outcomes(&steps)), (1, "york done, york failed".into()));
 }
+
+/// U8.
+#[test]
+fn what_only_a_silent_node_may_have_is_not_called_nothing() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let row = || {
+        fleet.run(&["status", "--timeout", "30s"]).stdout.split("\nyork").nth(1).unwrap().to_owned()
+    };
+    assert_mentions(&row(), "connected  0 b ");
+    pair.b.stop();
+    Record::written(&pair.a, 0..3);
+    assert_mentions(&row(), "separated  12 kib+ ");
+    pair.a.kill();
+    pair.b.start();
+    wait_for_problem(&pair.b, "was down");
+    assert_mentions(&row(), "blocked    ? ");
+    assert_eq!(fleet.json(&["status"]).1["pairs"][0]["all_seen"], false);
+    let headline = fleet.run(&["status", "--timeout", "30s"]).stdout;
+    assert_mentions(headline.lines().nth(1).unwrap(), "was_down");
+}
+
+/// U8.
+#[test]
+fn a_retired_key_stays_refused_however_its_line_is_edited() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let keys = fleet.file("inventory.keys");
+    let (old, new) = (pair.key(Side::A), fleet.keygen("new").1);
+    for edited in [
+        format!("{old} {new} # after the burglary"),
+        format!("# york\r\n  {old}\t{new} \r\n"),
+        format!("\u{feff}{old} {new}"),
+        format!("{old}{new}"),
+        format!("{old} -> {new}"),
+    ] {
+        fs::write(&keys, &edited).unwrap();
+        let (code, status) = fleet.json(&["status"]);
+        assert!(code == 1 && status["pairs"][0]["nodes"][0]["status"].is_null(), "{edited}");
+    }
+    fs::write(&keys, format!("{} {new}", &old[..30])).unwrap();
+    let (code, status) = fleet.json(&["status"]);
+    assert_eq!(code, 1);
+    assert_mentions(&status.to_string(), "inventory.keys is not");
+
+    fs::write(&keys, "# no line ends this").unwrap();
+    let rotated = pair.a.run("rotate-key", &[]).ok();
+    pair.b.run("trust", &[rotated.trim()]).ok();
+    pair.a.run("rotate-key", &["--finish"]).ok();
+    fleet.json(&["status"]);
+    assert_mentions(&fs::read_to_string(&keys).unwrap(), &format!("\n{old} {rotated}"));
+}

@@ -543,3 +543,14 @@ fn after_a_second_promote_diff_shows_every_block_that_differs_on_both_nodes() {
         assert!(shown[0] >= 256, "{shown:?}");
     }
 }
+
+#[test]
+fn a_short_device_that_shows_no_length_needs_one_and_a_length_that_overrules_is_said_to() {
+    let pair = depot().size_bytes(SMALL).start();
+    let said = with_a_disk(&pair, "import $disk' --size 16MiB'");
+    assert!(!said.contains("cut short"), "{said}");
+    let said = with_a_disk(&pair, "head -c 15M ext4 >x; import 'x --size 15MiB'");
+    assert_mentions(&said, "its ext4 file system takes 16777216 bytes");
+    let said = with_a_disk(&pair, "wipefs -qa $disk; import $disk || import $disk' --size 16MiB'");
+    assert_mentions(&said, "if it is whole, pass --size 16777216");
+}

@@ -67,3 +67,66 @@ fn init_warns_only_if_the_disk_is_smaller_than_the_volume() {
         assert_eq!(output.ok().lines().count(), 1);
     }
 }
+
+/// U8.
+#[test]
+fn join_names_each_address_of_the_other_node_that_it_does_not_take() {
+    let (pair, _) = without_b();
+    let [admin, http, own] = [(); 3].map(|()| twinvol_rig::unused_address());
+    pair.a.run("set", &[&format!("admin={admin}"), &format!("http={http}")]).ok();
+    let invited = pair.a.run("invite", &[]);
+    assert_mentions(&invited.stderr, "--admin host:port --http host:port");
+    let said = pair.b.run("join", &[&invited.ok(), "--http", &own]).stderr;
+    assert_mentions(&said, &format!("has `admin` at {admin}"));
+    assert!(!said.contains("`http`"), "{said}");
+}
+
+#[test]
+fn init_and_join_name_a_port_that_another_volume_has() {
+    let (pair, _) = without_b();
+    let (dir, volume) = (pair.scratch().join("other"), "other".into());
+    let other = Node::new(Settings { dir, volume, ..pair.a.settings.clone() });
+    assert_mentions(&other.try_init().stderr, "the volume depot has the port");
+    assert_refused(&pair.b, &[&other.run("invite", &[]).ok()], "another volume's node");
+}
+
+#[test]
+fn init_says_what_to_do_with_a_disk_or_a_file() {
+    let pair = depot().init();
+    let (disk, file) = (pair.scratch().join("vdb"), pair.scratch().join("file"));
+    // No driver has that number.
+    tool("mknod", &[text(&disk), "b", "0", "0"]);
+    fs::write(&file, "").unwrap();
+    for (dir, advice) in [(disk, "make a file system on"), (file, "is no directory")] {
+        assert_mentions(
+            &Node::new(Settings { dir, ..pair.a.settings.clone() }).try_init().refused(),
+            advice,
+        );
+    }
+}
+
+/// U8. Only the last case has a disk for each.
+#[test]
+fn subvolumes_and_partitions_of_one_disk_are_one_disk() {
+    let pair = depot().init();
+    let script = format!(
+        r#"truncate -s 600M one two; printf ',300M\n,\n' | sfdisk -q one
+        one=$(losetup --show -f one); two=$(losetup --show -f two)
+        trap 'umount -lq m n || :; partx -d $one; losetup -d $one $two' EXIT
+        partx -a $one; mkdir m n
+        mkfs() {{ (mount --bind /dev/null /proc/$BASHPID/mounts; exec mkfs.btrfs -qf "$@" >&2); }}
+        check() {{
+            {BINARY} init $1 --volume v --node c --size 1MiB --listen 127.0.0.1:1 --peer 127.0.0.1:2 \
+                --nbd unix:c.sock 2>&1 | grep -c 'share a disk' || :
+        }}
+        mkfs ${{one}}p1; mount ${{one}}p1 m
+        mkdir m/a; btrfs -q subvolume create m/a/data; check m/a
+        mkfs.ext4 -q ${{one}}p2; mount ${{one}}p2 n
+        mkdir m/b n/b; ln -s $PWD/n/b m/b/data; check m/b
+        umount n; mkfs $two; mount $two n
+        mkdir m/c n/c; ln -s $PWD/n/c m/c/data; check m/c"#
+    );
+    let mut shell = twinvol_rig::tied_command("unshare");
+    shell.args(["--mount", "bash", "-ec", &script]).current_dir(pair.scratch());
+    assert_eq!(twinvol_rig::run(&mut shell).ok(), "1\n1\n0\n");
+}

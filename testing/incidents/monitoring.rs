@@ -204,3 +204,53 @@ fn readers_that_stop_reading_hold_up_nothing_and_are_told_what_they_lost() {
     let last = stopped.pop().unwrap().last().unwrap();
     assert_mentions(&last, "not read in time");
 }
+
+/// U8.
+#[test]
+fn a_settled_copy_asks_for_nothing() {
+    let pair = small_depot().start();
+    diverge_by_turns(&pair, 0..1, 0..1);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    assert_health(&pair.a, "WARN", &["COPIES_HELD"]);
+    let evidence = pair.scratch().join("evidence");
+    fs::write(&evidence, "one sale, entered again").unwrap();
+    pair.a.run("settle", &[copy_id(&pair.a.copies()[0]), "--evidence", text(&evidence)]).ok();
+    for node in pair.nodes() {
+        assert_mentions(&assert_health(node, "OK", &[]), "1 held");
+    }
+}
+
+/// K32. Each room has a tunnel to the other, whose packets are held back for 6 ms.
+#[test]
+fn health_warns_of_a_long_round_trip() {
+    const TUNNEL: &str = "
+import fcntl, os, queue, socket, struct, sys, threading, time
+own, far, near_end, far_end = sys.argv[1:]
+tun = os.open('/dev/net/tun', os.O_RDWR)
+fcntl.ioctl(tun, 0x400454ca, struct.pack('16sH22x', b'far', 0x1001))
+wire, held = socket.socket(type=socket.SOCK_DGRAM), queue.Queue()
+wire.bind((near_end, 7))
+os.system(f'ip address add {own} peer {far} dev far; ip link set far up')
+def hear():
+    while True: packet = wire.recv(1 << 16); held.put((time.monotonic() + 0.006, packet))
+def deliver():
+    while True: due, packet = held.get(); time.sleep(max(0, due - time.monotonic())); os.write(tun, packet)
+for work in hear, deliver: threading.Thread(target=work).start()
+while True: wire.sendto(os.read(tun, 1 << 16), (far_end, 7))";
+    let pair = small_depot().cuttable().config("link_timeout = '5s'").start();
+    assert_health(&pair.a, "OK", &[]);
+    let (hosts, ends) = (["203.0.113.1", "203.0.113.2"], twinvol_rig::Link::HOSTS);
+    let _tunnels = Side::BOTH.map(|side| {
+        let (node, own, far) = (pair.node(side), side.index(), side.other().index());
+        node.stop();
+        node.configure(&format!("listen = '0.0.0.0:7788'\npeer = '{}:7788'", hosts[far]));
+        let mut tunnel = node.command("/usr/bin/python3");
+        tunnel.args(["-c", TUNNEL, hosts[own], hosts[far], ends[own], ends[far]]);
+        Process::spawn(tunnel)
+    });
+    pair.start();
+    for node in pair.nodes() {
+        assert_mentions(&assert_health(node, "WARN", &["LONG_ROUND_TRIP"]), "round trip is");
+    }
+}

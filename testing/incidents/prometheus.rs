@@ -148,3 +148,32 @@ fn a_real_prometheus_follows_a_divergence_and_answers_every_shipped_query() {
         assert!(manual.contains(&format!("`{name}")), "{family} is not documented");
     }
 }
+
+/// U9.
+#[test]
+fn the_metrics_come_in_the_format_that_the_scraper_likes_best() {
+    let pair = depot().http().start();
+    let get = |header: &str| {
+        let address = pair.a.settings.http.as_ref().unwrap();
+        let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(socket, "GET /metrics HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
+        socket.read_to_string(&mut response).unwrap();
+        response
+    };
+    let (plain, open) = ("text/plain", "application/openmetrics-text");
+    for (header, format) in [
+        ("Host: a", open),
+        ("Accept: */*", open),
+        (
+            "Accept: application/openmetrics-text;version=1.0.0;q=0.5,text/plain;q=0.4,*/*;q=0.1",
+            open,
+        ),
+        ("Accept: text/plain;version=0.0.4", plain),
+        ("accept: Text/Plain; version=0.0.4; q=1, */*; q=0.1", plain),
+    ] {
+        assert_mentions(&get(header), &format!("content-type: {format}"));
+    }
+    let page = pair.scratch().join("page");
+    fs::write(&page, get("Accept: text/plain").split_once("\r\n\r\n").unwrap().1).unwrap();
+    tool("sh", &["-c", "$0 check metrics <$1", &program("promtool"), text(&page)]);
+}

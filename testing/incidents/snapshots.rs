@@ -274,3 +274,28 @@ fn a_bad_or_taken_name_an_unknown_snapshot_and_one_too_many_are_refused_with_the
     assert_mentions(&pair.b.run("snapshot", &["65"]).refused(), "at most 64");
     assert_eq!((names(&pair.a).len(), names(&pair.a)), (64, names(&pair.b)));
 }
+
+#[test]
+fn a_name_means_the_same_to_mount_as_to_release() {
+    let (pair, case) =
+        (depot().size_bytes(64 * MIB).config("access = 'shared'").start(), MountPoint::new());
+    let image = pair.scratch().join("ext4");
+    tool("mkfs.ext4", &["-q", text(&image), "32M"]);
+    pair.a.run("import", &[text(&image), "--yes"]).ok();
+    pair.a.run("snapshot", &["b"]).ok();
+    let mount = |name: &str| {
+        let mounted = pair.a.run("mount", &[name, text(&case.0)]);
+        pair.a.run("unmount", &[text(&case.0)]);
+        mounted
+    };
+    assert_mentions(&mount("b").ok(), "snapshot b");
+    diverge_by_turns(&pair, [10_000], [10_000]);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    assert_mentions(&mount("b").refused(), "node:b");
+    assert_mentions(&mount("node:b").ok(), "mounted copy");
+    assert_mentions(
+        &mount(pair.a.status()["snapshots"][0]["id"].as_str().unwrap()).ok(),
+        "snapshot b",
+    );
+}

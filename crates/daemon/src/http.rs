@@ -13,8 +13,6 @@ use twinvol_mirror::State;
 
 use crate::Handle;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
 /// Anyone can ask for the page, and its map takes a pass over every mark.
 const MAP_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -23,10 +21,10 @@ type Maps = Recent<(State, Option<String>), Option<Diff>>;
 
 pub(crate) fn start(listener: Socket, handle: Handle) -> io::Result<()> {
     let maps = Maps::new(MAP_LIFETIME);
-    server::start(listener, move |path| match path {
+    server::start(listener, move |request| match request.path {
         "/" => front_page(&handle, &maps),
-        "/metrics" => Ok(Reply::found(OPEN_METRICS, metrics::render(&handle.report()?))),
-        _ => Ok(page::asset(path).unwrap_or_else(|| Reply::not_found("try / or /metrics"))),
+        "/metrics" => Ok(metrics::reply(request, &handle.report()?)),
+        path => Ok(page::asset(path).unwrap_or_else(|| Reply::not_found("try / or /metrics"))),
     })
 }
 

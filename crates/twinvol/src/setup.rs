@@ -1,5 +1,6 @@
 //! Creating a node, and managing the keys by which the two know each other.
 
+use std::os::unix::fs::FileTypeExt;
 use std::path::absolute;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +13,7 @@ use twinvol_host::directory::Directory;
 use twinvol_host::directory::addresses::Addresses;
 use twinvol_host::directory::keys::{PublicKey, SecretKey};
 use twinvol_host::directory::operators::check_operators;
-use twinvol_host::directory::settings::{NbdAddress, NbdTls, Settings};
+use twinvol_host::directory::settings::{HostPort, NbdAddress, NbdTls, Settings};
 use twinvol_host::system::service;
 use twinvol_host::units;
 
@@ -75,6 +76,7 @@ pub(super) fn create(directory: &Directory, settings: &Settings) -> Result<Publi
     if let NbdAddress::Tcp(address) = &settings.nbd {
         settings.check_nbd_exposure(address.resolve()?[0])?;
     }
+    check_is_directory(directory)?;
     directory.check_mount()?;
     service::owner::take_for_new(directory.path(), &directory.data())?;
     settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
@@ -86,6 +88,7 @@ pub(super) fn create(directory: &Directory, settings: &Settings) -> Result<Publi
             directory.data().display()
         );
     }
+    warn_of_taken_ports(directory, settings);
     if directory.memo_shares_disk() {
         eprintln!("{ONE_DISK}");
     }
@@ -103,6 +106,50 @@ pub(super) fn create(directory: &Directory, settings: &Settings) -> Result<Publi
         );
     }
     Ok(key)
+}
+
+fn check_is_directory(directory: &Directory) -> Result<()> {
+    for path in [directory.path().to_owned(), directory.data()] {
+        let Ok(found) = path.metadata() else { continue };
+        ensure!(
+            !found.file_type().is_block_device(),
+            "{0} is a disk, and a node keeps its data in files; make a file system on {0}, mount that at \
+             DIR/data, and name the directory DIR",
+            path.display()
+        );
+        ensure!(
+            found.is_dir(),
+            "{} is no directory; name one for the node's files",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// It is only a warning, since the nodes of one directory may run in different networks.
+fn warn_of_taken_ports(directory: &Directory, settings: &Settings) {
+    let ports = |it: &Settings| {
+        let nbd = if let NbdAddress::Tcp(address) = &it.nbd { Some(address) } else { None };
+        Vec::from_iter(it.listen.iter().chain(&it.http).chain(&it.admin).chain(nbd).cloned())
+    };
+    let collide = |one: &HostPort, other: &HostPort| {
+        one == other
+            || one.literal().zip(other.literal()).is_some_and(|(one, other)| {
+                one.port() == other.port()
+                    && (one.ip().is_unspecified() || other.ip().is_unspecified())
+            })
+    };
+    for place in directory.path().join("..").read_dir().into_iter().flatten().flatten() {
+        let Ok(other) = Directory::new(place.path()).settings() else { continue };
+        let taken = if other.volume == settings.volume { Vec::new() } else { ports(&other) };
+        for port in ports(settings).iter().filter(|own| taken.iter().any(|it| collide(own, it))) {
+            eprintln!(
+                "Warning: the volume {} has the port of {port} too, and only one of the two can listen \
+                 there. Give this one another with `twinvol set`.",
+                other.volume
+            );
+        }
+    }
 }
 
 pub(super) fn key(directory: &Directory) -> Result<()> {

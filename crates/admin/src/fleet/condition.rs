@@ -95,10 +95,9 @@ impl Condition {
             Condition::Diverging => {
                 ("diverging", "Cut, and both nodes have written. Restore the link, then resolve.")
             }
-            Condition::Blocked => (
-                "blocked",
-                "A full disk, writes out of reach or the like need you. See the problem.",
-            ),
+            Condition::Blocked => {
+                ("blocked", "A critical problem needs you. Its row says what to do")
+            }
             Condition::Unreachable => {
                 ("unreachable", "No node could be asked, so nothing is known. See why for each.")
             }

@@ -47,13 +47,18 @@ pub fn select(mut inventory: Inventory, patterns: &[String]) -> Result<Inventory
     Ok(inventory)
 }
 
+/// The words of each line that has any before its comment, and its number.
+pub(super) fn lines(text: &str) -> impl Iterator<Item = (Vec<&str>, usize)> {
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    let words =
+        lines.map(|it| Vec::from_iter(it.split('#').next().unwrap_or(it).split_whitespace()));
+    words.zip(1..).filter(|(words, _)| !words.is_empty())
+}
+
 fn parse(text: &str) -> Inventory {
     let (mut inventory, mut first_lines) = (Inventory::new(), HashMap::new());
-    for (text, line) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
-        let before_comment = text.split('#').next().unwrap_or_default();
-        let words: Vec<_> = before_comment.split_whitespace().collect();
-        let Some(pair) = words.first() else { continue };
-        let pair = check_name(pair).unwrap_or_else(|_| format!("line:{line}"));
+    for (words, line) in lines(text) {
+        let pair = check_name(words[0]).unwrap_or_else(|_| format!("line:{line}"));
         let entries = inventory.entry(pair).or_default();
         let endpoint = parse_line(&words).and_then(|endpoint| {
             // A key at two addresses is for the nodes to sort out: only one of them can prove it.

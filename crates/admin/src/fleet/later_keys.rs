@@ -1,9 +1,10 @@
 //! The keys that nodes have rotated to, in a file beside the inventory. Once the fleet has seen a node's
 //! new key, the old one no longer passes for that node.
 //!
-//! Each line is `OLD NEW`. The file is only appended to, so commands may run together.
+//! Each line is `OLD NEW`, with comments and spaces as in the inventory. The file is only appended to, so
+//! commands may run together.
 
-use std::fs::OpenOptions;
+use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
@@ -11,7 +12,7 @@ use anyhow::{Context, Result};
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::text;
 
-use super::inventory::Inventory;
+use super::inventory::{self, Entry, Inventory};
 use super::survey::Pair;
 
 fn beside(inventory: &Path) -> PathBuf {
@@ -24,12 +25,39 @@ pub(super) fn apply(path: &Path, inventory: &mut Inventory) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         text => text.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    for (old, new) in text.lines().filter_map(|it| it.split_once(' ')) {
-        let [Ok(old), Ok(new)] = [old, new].map(str::parse::<PublicKey>) else { continue };
-        let endpoints = inventory.values_mut().flatten().flat_map(|it| &mut it.endpoint);
-        endpoints.filter(|it| it.key == old).for_each(|it| it.key = new);
+    let (mut rotations, mut mistakes) = (Vec::new(), Vec::new());
+    for (words, line) in inventory::lines(&text) {
+        match Vec::from_iter(words.iter().map(|it| it.parse::<PublicKey>().ok()))[..] {
+            [Some(old), Some(new)] => rotations.push((old, new)),
+            _ => mistakes.push((words.concat(), line)),
+        }
+    }
+    let complaint =
+        |line| format!("line {line} of {} is not OLD_KEY NEW_KEY; correct it", path.display());
+    let endpoints = inventory.values_mut().flatten().flat_map(|it| &mut it.endpoint);
+    endpoints.for_each(|it| it.key = latest(it.key, rotations.clone()));
+    // A line that cannot be read may retire any key that is in it.
+    for (text, line) in mistakes {
+        let mut entries = inventory.values_mut().flatten();
+        match entries
+            .find(|it| it.endpoint.as_ref().is_ok_and(|it| text.contains(&it.key.to_string())))
+        {
+            Some(entry) => entry.endpoint = Err(complaint(line)),
+            None => {
+                let entry = Entry { line, endpoint: Err(complaint(line)) };
+                inventory.insert(format!("keys:{line}"), vec![entry]);
+            }
+        }
     }
     Ok(())
+}
+
+/// The lines may be in any order.
+fn latest(mut key: PublicKey, mut rotations: Vec<(PublicKey, PublicKey)>) -> PublicKey {
+    while let Some(at) = rotations.iter().position(|&(old, _)| old == key) {
+        key = rotations.remove(at).1;
+    }
+    key
 }
 
 /// An inventory may lie where this user cannot write, which must not cost the answer.
@@ -40,6 +68,9 @@ pub fn remember(path: &Path, pairs: &[Pair]) {
         return;
     }
     let path = beside(path);
+    // An editor may have left the last line open.
+    let is_open = fs::read(&path).is_ok_and(|it| it.last().is_some_and(|&last| last != b'\n'));
+    let lines = if is_open { format!("\n{lines}") } else { lines };
     let file = OpenOptions::new().append(true).create(true).open(&path);
     if let Err(error) = file.and_then(|mut it| it.write_all(lines.as_bytes()).and(it.sync_all())) {
         eprintln!(

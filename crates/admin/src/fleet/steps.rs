@@ -123,10 +123,7 @@ fn resolution_for(
         return Err(match pair.condition {
             // Its condition may be a worse one.
             _ if are_diverging(&reports) => (Outcome::Failed, Refusal::NoLink.to_string()),
-            other
-                if pair.is_all_seen()
-                    && pair.answering().any(|(_, it)| may_hide_a_divergence(it)) =>
-            {
+            other if pair.all_seen && pair.answering().any(|(_, it)| may_hide_a_divergence(it)) => {
                 let detail =
                     format!("it is {}, and may have diverged; mend that first", other.name());
                 (Outcome::Failed, detail)
@@ -154,7 +151,7 @@ fn may_hide_a_divergence(node: &Report) -> bool {
 
 /// A node that is out of sight may have written, or made a copy.
 fn nothing_to_do(pair: &Pair, reason: String) -> (Outcome, String) {
-    if pair.is_all_seen() {
+    if pair.all_seen {
         return (Outcome::Unchanged, reason);
     }
     let problems = pair.problems.join(". ");

@@ -14,6 +14,7 @@ use super::condition::{self, Condition};
 use super::inventory::{Entry, Inventory, repeats};
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
+use crate::report::health::Health;
 use crate::report::{CopyReport, Report};
 
 const DIVERGING: &str =
@@ -29,6 +30,8 @@ pub struct Pair {
     pub condition: Condition,
     /// Acknowledged writes that are on one disk only, as far as the nodes that answered know.
     pub unmirrored_bytes: u64,
+    /// Both nodes answered, or the one that did is linked to the other. If not, there may be more.
+    pub all_seen: bool,
     /// Each names a node, what is wrong, and the next step.
     pub problems: Vec<String>,
     pub nodes: Vec<Member>,
@@ -72,7 +75,7 @@ pub fn survey(inventory: Inventory, key: &SecretKey, timeout: Duration) -> Vec<P
     let mut pairs: Vec<_> = (inventory.into_iter())
         .map(|(name, entries)| Pair::new(name, entries.into_iter().map(&mut member).collect()))
         .collect();
-    pairs.sort_by_key(|pair| (pair.condition, Reverse(pair.unmirrored_bytes)));
+    pairs.sort_by_key(|pair| (pair.condition, pair.all_seen, Reverse(pair.unmirrored_bytes)));
     pairs
 }
 
@@ -130,7 +133,8 @@ impl Pair {
             problems.push(DIVERGING.into());
         }
         let unmirrored_bytes = condition::unmirrored_bytes(&reports);
-        Pair { pair, condition, unmirrored_bytes, problems, nodes }
+        let all_seen = reports.len() > 1 || reports.iter().any(|it| it.status.linked);
+        Pair { pair, condition, unmirrored_bytes, all_seen, problems, nodes }
     }
 
     /// The nodes that answered.
@@ -138,9 +142,25 @@ impl Pair {
         self.nodes.iter().filter_map(|node| node.endpoint.as_ref().zip(node.status.as_ref()))
     }
 
-    /// Both nodes answered, or the one that did is linked to the other.
-    pub(crate) fn is_all_seen(&self) -> bool {
-        self.answering().count() > 1 || self.answering().any(|(_, report)| report.status.linked)
+    /// A node that could not be asked may have any amount more.
+    pub fn unmirrored(&self) -> String {
+        match self.unmirrored_bytes {
+            bytes if self.all_seen => size(bytes),
+            0 => "?".into(),
+            bytes => format!("{}+", size(bytes)),
+        }
+    }
+
+    /// What the condition of these pairs means, and the next step. `blocked` has many causes, so it names them.
+    pub fn advice(alike: &[Pair]) -> String {
+        let Some(Pair { condition, .. }) = alike.first() else { return String::new() };
+        if *condition != Condition::Blocked {
+            return condition.advice().into();
+        }
+        let troubles = alike.iter().flat_map(Pair::answering).flat_map(|(_, it)| it.troubles());
+        let ids =
+            BTreeSet::from_iter(troubles.filter(|it| it.severity == Health::Err).map(|it| &*it.id));
+        format!("{}: {}.", condition.advice(), Vec::from_iter(ids).join(", "))
     }
 
     /// In one word. A node that could not be asked may hold a version of its own.
@@ -149,8 +169,7 @@ impl Pair {
         let holders = BTreeSet::from_iter(statuses.iter().flat_map(|it| &it.holders).cloned());
         if !holders.is_empty() {
             Vec::from_iter(holders).join("+")
-        } else if statuses.iter().any(|status| status.access == Access::Exclusive)
-            && self.is_all_seen()
+        } else if statuses.iter().any(|status| status.access == Access::Exclusive) && self.all_seen
         {
             "none".into()
         } else if !statuses.is_empty() && statuses.iter().all(|it| it.access == Access::Shared) {

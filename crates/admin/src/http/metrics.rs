@@ -1,4 +1,4 @@
-//! A node's report in the OpenMetrics text format. Names need no escaping: they are plain.
+//! A node's report in the OpenMetrics text format, or in Prometheus's older one. Names need no escaping: they are plain.
 //!
 //! Dashboards rely on these names: add to them, and never rename one. docs/monitoring.md lists them.
 
@@ -7,6 +7,7 @@ use std::fmt::{Display, Write};
 use twinvol_host::units::{self, block_bytes};
 use twinvol_mirror::{Access, Freshness, Hindrance, State};
 
+use super::server::{Reply, Request};
 use crate::report::Report;
 use crate::report::health::{CHECKS, Health};
 use crate::report::latency::{BOUNDS_MICROS, Histogram, Operation};
@@ -105,10 +106,26 @@ fn counters(report: &Report) -> impl IntoIterator<Item = Figure> {
     ]
 }
 
-pub fn render(report: &Report) -> String {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Dialect {
+    OpenMetrics,
+    Plain,
+}
+
+/// OpenMetrics, unless the caller likes plain text better.
+pub fn reply(request: &Request<'_>, report: &Report) -> Reply {
+    if request.liking("text/plain") > request.liking("application/openmetrics-text") {
+        Reply::found("text/plain; version=0.0.4; charset=utf-8", render(report, Dialect::Plain))
+    } else {
+        let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+        Reply::found(kind, render(report, Dialect::OpenMetrics) + "# EOF\n")
+    }
+}
+
+fn render(report: &Report, dialect: Dialect) -> String {
     let status = &report.status;
     let labels = format!("volume=\"{}\",node=\"{}\"", status.volume, status.node);
-    let mut page = Page { text: String::new(), labels, family: "" };
+    let mut page = Page { text: String::new(), labels, family: "", dialect };
 
     page.family("build", "info", "The daemon's version");
     page.sample("_info", &[("version", &report.version)], 1);
@@ -176,7 +193,7 @@ pub fn render(report: &Report) -> String {
     }
     page.family("disk_sync_duration_seconds", "histogram", "Syncs of this node's store");
     page.histogram(&[], &report.syncs);
-    page.text + "# EOF\n"
+    page.text
 }
 
 struct Page {
@@ -184,16 +201,24 @@ struct Page {
     /// Those that every sample has.
     labels: String,
     family: &'static str,
+    dialect: Dialect,
 }
 
 impl Page {
     fn family(&mut self, name: &'static str, kind: &str, help: &str) {
         self.family = name;
-        let _ = writeln!(self.text, "# TYPE twinvol_{name} {kind}\n# HELP twinvol_{name} {help}.");
+        // The plain format has no families, and so describes the samples under their own name.
+        let (suffix, kind) = match (self.dialect, kind) {
+            (Dialect::Plain, "info") => ("_info", "gauge"),
+            (Dialect::Plain, "counter") => ("_total", kind),
+            _ => ("", kind),
+        };
+        let name = format!("twinvol_{name}{suffix}");
+        let _ = writeln!(self.text, "# TYPE {name} {kind}\n# HELP {name} {help}.");
     }
 
     fn sample(&mut self, suffix: &str, more: &[(&str, &str)], value: impl Display) {
-        let Page { text, labels, family } = self;
+        let Page { text, labels, family, .. } = self;
         let more: String =
             more.iter().map(|(name, value)| format!(",{name}=\"{value}\"")).collect();
         let _ = writeln!(text, "twinvol_{family}{suffix}{{{labels}{more}}} {value}");

@@ -41,10 +41,36 @@ impl Reply {
     }
 }
 
-/// `route` is given each path, without its query. It ends once the listener has been shut down.
+pub struct Request<'a> {
+    /// Without its query.
+    pub path: &'a str,
+    /// The media types of its `Accept` headers, with their parameters.
+    accepted: Vec<&'a str>,
+}
+
+impl Request<'_> {
+    /// From 0 to 1, by the most exact range that has this type. A caller who names none takes any.
+    pub fn liking(&self, media_type: &str) -> f32 {
+        let family = format!("{}/*", media_type.split('/').next().unwrap_or_default());
+        let weight = |range: &str| {
+            let entries = self.accepted.iter().map(|it| it.split(';').map(str::trim));
+            let weights = entries.filter_map(|mut parts| {
+                parts.next().filter(|it| it.eq_ignore_ascii_case(range))?;
+                let given = parts
+                    .find_map(|it| it.strip_prefix(['q', 'Q'])?.strip_prefix('=')?.parse().ok());
+                Some(given.unwrap_or(1.0))
+            });
+            weights.reduce(f32::max)
+        };
+        let unnamed = if self.accepted.is_empty() { 1.0 } else { 0.0 };
+        [media_type, &family, "*/*"].into_iter().find_map(weight).unwrap_or(unnamed)
+    }
+}
+
+/// It ends once the listener has been shut down.
 pub fn start(
     listener: Socket,
-    route: impl Fn(&str) -> anyhow::Result<Reply> + Send + Sync + 'static,
+    route: impl Fn(&Request<'_>) -> anyhow::Result<Reply> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let (route, thread) = (Arc::new(route), || thread::Builder::new().name("http".into()));
     let accept = move || {
@@ -78,16 +104,22 @@ pub fn start(
     thread().spawn(accept).map(drop)
 }
 
-fn respond(socket: &Socket, route: impl Fn(&str) -> anyhow::Result<Reply>) -> io::Result<()> {
+fn respond(
+    socket: &Socket,
+    route: impl Fn(&Request<'_>) -> anyhow::Result<Reply>,
+) -> io::Result<()> {
     let head = BufReader::new(Impatient::new(socket, TIME_LIMIT).take(MAX_REQUEST_BYTES)).lines();
     let head: Vec<String> = head
         .take_while(|line| !line.as_ref().is_ok_and(String::is_empty))
         .collect::<io::Result<_>>()?;
     let mut words = head.first().map_or("", String::as_str).split([' ', '?']);
     let (method, path) = (words.next().unwrap_or(""), words.next().unwrap_or(""));
+    let headers = head.iter().filter_map(|it| it.split_once(':'));
+    let accept = headers.filter(|(name, _)| name.eq_ignore_ascii_case("accept"));
+    let request = Request { path, accepted: accept.flat_map(|(_, it)| it.split(',')).collect() };
 
     let Reply { status, content_type, body } = match method {
-        "GET" | "HEAD" => route(path).unwrap_or_else(|error| {
+        "GET" | "HEAD" => route(&request).unwrap_or_else(|error| {
             Reply::failure("503 Service Unavailable", &format!("{error:#}"))
         }),
         _ => Reply::failure("405 Method Not Allowed", "this page is read-only"),

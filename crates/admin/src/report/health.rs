@@ -3,6 +3,8 @@
 //! Scripts and alerts rely on the identifiers: add to them, and never rename one. Each is
 //! explained in docs/monitoring.md.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{Freshness, Problem, Rule, State, Status};
@@ -105,6 +107,7 @@ checks! {
     NOT_LISTENING: Warn,
     PATH_DOWN: Warn,
     SMALL_PACKETS: Warn,
+    LONG_ROUND_TRIP: Warn,
     CERTIFICATE_DUE: Warn,
     MEMO_LATE: Warn,
     MEMO_SLOW: Warn,
@@ -241,7 +244,8 @@ fn replica_held(status: &Status, replica: Option<&super::CopyReport>) -> Option<
 }
 
 fn copies_held(report: &Report) -> Option<Finding> {
-    let (copies, held) = (Vec::from_iter(report.held_copies()), report.blocks_in_copies());
+    let copies = Vec::from_iter(report.unsettled_copies());
+    let held = copies.iter().map(|it| it.changed_blocks).fold(0, u64::saturating_add);
     let pins =
         |it: &&super::CopyReport| format!("{} pins {}", it.id, size(report.pinned_bytes(it)));
     (!copies.is_empty()).then(|| {
@@ -282,6 +286,19 @@ fn space_low(report: &Report) -> Option<Finding> {
         SPACE_LOW.finding(format!(
             "there is room for only {} more; free space on this disk, or release a divergence copy",
             size(space.room_bytes)
+        ))
+    })
+}
+
+/// A writer that waits for each reply makes one write in a round trip.
+pub fn of_round_trip(round_trip: Duration) -> Option<Finding> {
+    const LONG: Duration = Duration::from_millis(10);
+    (round_trip >= LONG).then(|| {
+        LONG_ROUND_TRIP.finding(format!(
+            "the link's round trip is {} ms, so a client that waits for each write makes at most {:.0} a \
+             second; check the route between the nodes",
+            round_trip.as_millis(),
+            round_trip.as_secs_f64().recip()
         ))
     })
 }

@@ -45,6 +45,7 @@ impl EventLoop {
         findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
         findings.extend(self.link.missed_paths().map(|it| health::PATH_DOWN.finding(it)));
         findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
+        findings.extend(self.link.round_trip().and_then(health::of_round_trip));
         findings.extend(self.observers.findings(now));
         let has_own_wait = !self.disk.memo_shares_disk && self.settings.trailing_memo != Some(true);
         findings.extend(self.memo.finding(&self.disk.syncs.took).filter(|_| has_own_wait));

@@ -3,13 +3,74 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{major, minor};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-/// Whether the file systems on these two devices have a disk in common.
-pub(super) fn overlap(one: u64, other: u64) -> bool {
-    let disks = |it| disks_under(Path::new(&format!("/sys/dev/block/{}:{}", major(it), minor(it))));
-    let others = disks(other);
-    one == other || disks(one).iter().any(|disk| others.contains(disk))
+const BLOCK_DEVICES: &str = "/sys/class/block";
+
+/// Whether the file systems of these two files have a disk in common.
+pub(super) fn overlap(one: &Path, other: &Path) -> bool {
+    let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let [ones, others] = [one, other].map(|it| supports(it, &String::from_utf8_lossy(&mounts)));
+    ones.iter().any(|it| others.contains(it))
+}
+
+/// What a file is lost with. A file system's number stands in for disks that cannot be seen.
+#[derive(PartialEq)]
+enum Support {
+    FileSystem(String),
+    ZfsPool(String),
+    Disk(PathBuf),
+}
+
+fn supports(file: &Path, mounts: &str) -> Vec<Support> {
+    let Ok(found) = statx(CWD, file, AtFlags::empty(), StatxFlags::MNT_ID) else {
+        return Vec::new();
+    };
+    let own = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
+    let mut devices = vec![Path::new("/sys/dev/block").join(&own)];
+    let mut all = vec![Support::FileSystem(own)];
+    // Each subvolume or dataset has a number of its own, which is no device's.
+    if let Some((number, kind, source)) = find_mount(mounts, found.stx_mnt_id) {
+        all.push(Support::FileSystem(number.into()));
+        match kind {
+            "btrfs" => devices.extend(devices_of_btrfs(source)),
+            "zfs" => all.extend(source.split('/').next().map(|it| Support::ZfsPool(it.into()))),
+            _ => devices.extend(device_named(source)),
+        }
+    }
+    all.extend(devices.iter().flat_map(|it| disks_under(it)).map(Support::Disk));
+    all
+}
+
+/// Its file system's number, type and source.
+fn find_mount(mounts: &str, id: u64) -> Option<(&str, &str, &str)> {
+    let line = mounts.lines().find_map(|it| it.strip_prefix(&format!("{id} ")))?;
+    let mut after = line.split_once(" - ")?.1.split(' ');
+    Some((line.split(' ').nth(1)?, after.next()?, after.next()?))
+}
+
+fn entries(directory: impl AsRef<Path>) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+/// By name, since the daemon's unit hides `/dev`.
+fn device_named(source: &str) -> Option<PathBuf> {
+    let name = source.strip_prefix("/dev/")?;
+    let Some(mapped) = name.strip_prefix("mapper/") else {
+        return Path::new(BLOCK_DEVICES).join(name).canonicalize().ok();
+    };
+    let is_it = |it: &PathBuf| {
+        fs::read_to_string(it.join("dm/name")).is_ok_and(|it| it.trim_end() == mapped)
+    };
+    entries(BLOCK_DEVICES).find(is_it)?.canonicalize().ok()
+}
+
+/// It may span several, and its mount names one.
+fn devices_of_btrfs(source: &str) -> Vec<PathBuf> {
+    let Some(named) = device_named(source) else { return Vec::new() };
+    let devices =
+        |it: PathBuf| Vec::from_iter(entries(it.join("devices")).flat_map(fs::canonicalize));
+    entries("/sys/fs/btrfs").map(devices).find(|it| it.contains(&named)).unwrap_or(vec![named])
 }
 
 /// It looks through partitions, and through LVM, RAID and encryption.
@@ -18,9 +79,13 @@ fn disks_under(device: &Path) -> Vec<PathBuf> {
     if device.join("partition").exists() {
         device.pop();
     }
-    let parts = fs::read_dir(device.join("slaves")).into_iter().flatten().flatten();
-    let disks = Vec::from_iter(parts.flat_map(|part| disks_under(&part.path())));
-    if disks.is_empty() { vec![device] } else { disks }
+    let disks = Vec::from_iter(entries(device.join("slaves")).flat_map(|part| disks_under(&part)));
+    // The namespaces of one NVMe drive lead to the same hardware.
+    if disks.is_empty() {
+        vec![device.join("device").canonicalize().unwrap_or(device)]
+    } else {
+        disks
+    }
 }
 
 #[cfg(test)]

@@ -130,7 +130,7 @@ fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
     let site = Site::new(fleet.inventory_path()?, fleet.secret_key()?, fleet.timeout);
     let listener = net::listen_tcp(address.resolve()?[0])
         .with_context(|| format!("cannot listen on {address}; free it, or pass another --http"))?;
-    http::server::start(listener, move |path| site.route(path))?;
+    http::server::start(listener, move |request| site.route(request.path))?;
     eprintln!("The fleet's page is at http://{address}/");
     loop {
         std::thread::park();

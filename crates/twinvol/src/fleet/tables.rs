@@ -6,14 +6,13 @@ use twinvol_admin::fleet::steps::{Outcome, Step};
 use twinvol_admin::fleet::survey::{Member, Pair};
 use twinvol_admin::report::Report;
 use twinvol_admin::report::summary::state_name;
-use twinvol_host::units::size;
 
 /// `pairs` is sorted by condition.
 pub(super) fn status(pairs: &[Pair]) -> String {
     let health = pairs.first().map_or("OK", |worst| worst.condition.health().name());
     let headline = pairs.chunk_by(|one, other| one.condition == other.condition).map(|alike| {
         let condition = alike[0].condition;
-        format!("{:>6} {:<12} {}\n", alike.len(), condition.name(), condition.advice())
+        format!("{:>6} {:<12} {}\n", alike.len(), condition.name(), Pair::advice(alike))
     });
     let mut text = format!("{health}: {} pair(s)\n{}", pairs.len(), String::from_iter(headline));
 
@@ -51,7 +50,7 @@ fn row(pair: &Pair, with_versions: bool) -> [String; 6] {
     [
         pair.pair.clone(),
         pair.condition.name().into(),
-        if_known(size(pair.unmirrored_bytes)),
+        pair.unmirrored(),
         if_known(pair.copies().len().to_string()),
         pair.holder(),
         pair.nodes.iter().map(node).collect::<Vec<_>>().join(", "),

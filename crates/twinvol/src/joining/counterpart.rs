@@ -1,5 +1,6 @@
 //! The settings that the other node of a pair would have, going by this one's.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 
@@ -39,6 +40,16 @@ pub(super) fn settings(
     };
     let (http, admin) = (own.http.clone().filter(fits_there), own.admin.clone().filter(fits_there));
     Ok(Settings { listen, peer, nbd, http, admin, ..own.clone() })
+}
+
+/// Which of this node's addresses the other does not get.
+pub(super) fn left_out(own: &Settings, others: &Settings) -> BTreeMap<String, String> {
+    let ports = |it: &Settings| {
+        let nbd = if let NbdAddress::Tcp(address) = &it.nbd { Some(address.clone()) } else { None };
+        [("admin", it.admin.clone()), ("http", it.http.clone()), ("nbd", nbd)]
+    };
+    let missing = ports(own).into_iter().zip(ports(others)).filter(|(_, other)| other.1.is_none());
+    missing.filter_map(|((name, own), _)| Some((name.into(), own?.to_string()))).collect()
 }
 
 /// `b` for `a`, and `york-2` for `york-1`.

@@ -101,9 +101,11 @@ pub(super) fn invite(Invite { place, address, valid_for }: Invite) -> Result<()>
         let expires_unix_seconds = (units::unix_time() + valid_for).as_secs();
         directory.set_invitation(&Invitation { key: key.public(), expires_unix_seconds })?;
         setup::reload(directory)?;
-        say!("{}", Token { secret: key.to_text(), expires_unix_seconds, host: own.node, settings });
+        let (secret, left_out) = (key.to_text(), counterpart::left_out(&own, &settings));
+        let options = String::from_iter(left_out.keys().map(|it| format!(" --{it} HOST:PORT")));
+        say!("{}", Token { secret, expires_unix_seconds, host: own.node, settings, left_out });
         eprintln!(
-            "Run `twinvol join DIR TOKEN` on the other server. The token works once, for {}, for whoever has it.",
+            "Run `twinvol join DIR TOKEN{options}` on the other server. The token works once, for {}, for whoever has it.",
             humantime::format_duration(valid_for)
         );
         if !own.trusted_keys.is_empty() {
@@ -142,7 +144,12 @@ pub(super) fn join(args: Join) -> Result<()> {
         Some(Mismatch::Distrusted(_)) => {
             anyhow!("this token has been used, or a later one has taken its place; {ASK_AGAIN}")
         }
-        Some(_) => anyhow!("the node at {} is not the one that made this token", settings.peer),
+        Some(_) => anyhow!(
+            "the node at {} is not the one that made this token; another volume's node may have that port, \
+             so see `twinvol status` on {}, give it a `listen` of its own, and invite again",
+            settings.peer,
+            token.host
+        ),
         None => error.context("nothing was made; check that the other node runs, and the firewall"),
     })?;
 
@@ -162,6 +169,21 @@ pub(super) fn join(args: Join) -> Result<()> {
     if !settings.operators.is_empty() {
         let names = Vec::from_iter(settings.operators.iter().map(|it| it.name.as_str()));
         eprintln!("It has the same operators: {}.", names.join(", "));
+    }
+    let ports = [
+        ("admin", args.admin.is_some(), "the fleet cannot ask it"),
+        ("http", args.http.is_some(), "it serves no metrics and no page"),
+        ("nbd", args.nbd.is_some(), "its clients have only a Unix socket"),
+    ];
+    for (name, is_given, outcome) in ports {
+        if let Some(address) = token.left_out.get(name).filter(|_| !is_given) {
+            eprintln!(
+                "WARNING: {} has `{name}` at {address}, which does not fit this node, so {outcome}. \
+                 Run `twinvol set {} {name}=HOST:PORT` with an address of its own.",
+                token.host,
+                crate::shell_word(&directory)
+            );
+        }
     }
     Ok(())
 }

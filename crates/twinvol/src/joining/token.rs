@@ -1,5 +1,6 @@
 //! What `invite` prints: all that the other node needs to know, and a key that works once.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -19,6 +20,9 @@ pub(super) struct Token {
     pub(super) host: String,
     /// For the node that joins.
     pub(super) settings: Settings,
+    /// Each of the inviting node's settings that does not fit there, with its value.
+    #[serde(default)]
+    pub(super) left_out: BTreeMap<String, String>,
 }
 
 impl fmt::Display for Token {

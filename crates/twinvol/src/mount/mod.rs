@@ -18,13 +18,14 @@ use twinvol_mirror::{Refusal, State};
 
 use self::overlay::{Overlay, Place};
 use crate::args::{Node, copy_id};
+use crate::snapshots::{self, Named};
 
 #[derive(Args)]
 pub(super) struct Mount {
     #[command(flatten)]
     node: Node,
     /// A copy's id, a snapshot's name, or a node's name: for its side of a divergence, and
-    /// afterwards for the one unsettled copy that has its writes
+    /// afterwards for the one unsettled copy that has its writes. Say node:NAME if a snapshot has that name too
     #[arg(value_name = "ID|NAME")]
     version: String,
     /// An empty directory, which is made if there is none
@@ -81,27 +82,43 @@ fn side_of(report: &Report, subject: &Subject) -> Option<String> {
     }
 }
 
-/// With what to call it.
+/// With what to call it. A name never means anything else here than it does to `release` and `promote`.
 fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
-    let of_copy = |copy: &CopyReport| {
-        check_whole(copy)?;
-        let id = copy_id(&copy.id).map_err(anyhow::Error::msg)?;
-        Ok((Subject::Copy(id), format!("copy {id}")))
-    };
-    let (status, id) = (&report.status, copy_id(name).map(|id| id.to_string()));
-    if let Some(copy) = report.copies.iter().find(|copy| Ok(&copy.id) == id.as_ref()) {
-        return of_copy(copy);
+    let status = &report.status;
+    let is_side = |name| name == status.node || status.peer.as_deref() == Some(name);
+    if let Some(node) = name.strip_prefix("node:").filter(|&it| is_side(it)) {
+        return find_side(report, node);
     }
-    let is_side = name == status.node || status.peer.as_deref() == Some(name);
-    // A snapshot that is named like a node goes by its id.
-    let mut snapshots = report.snapshots.iter();
-    if let Some(it) = snapshots.find(|it| it.id == name || (it.name == name && !is_side)) {
-        it.check_held()?;
-        let id = copy_id(&it.id).map_err(anyhow::Error::msg)?;
-        return Ok((Subject::Copy(id), format!("snapshot {}", it.name)));
+    let by_id = || report.snapshots.iter().find(|it| it.id == name).map(Named::Snapshot);
+    match snapshots::find(report, name).ok().or_else(by_id) {
+        Some(Named::Copy(_, copy)) => of_copy(copy),
+        Some(Named::Snapshot(it)) => {
+            ensure!(
+                !(is_side(name)
+                    && (has_sides(report) || report.unsettled_copies().any(|it| it.node == name))),
+                "{name} could mean the snapshot or the node; say {} for the snapshot, or node:{name}",
+                it.id
+            );
+            it.check_held()?;
+            Ok((Subject::Copy(it.copy_id()?), format!("snapshot {}", it.name)))
+        }
+        None if is_side(name) => find_side(report, name),
+        None => bail!("no copy, snapshot or node is called {name:?}; see `twinvol copies`"),
     }
-    ensure!(is_side, "no copy, snapshot or node is called {name:?}; see `twinvol copies`");
-    if status.state == State::Diverged || report.replica().is_some() {
+}
+
+fn of_copy(copy: &CopyReport) -> Result<(Subject, String)> {
+    check_whole(copy)?;
+    let id = copy_id(&copy.id).map_err(anyhow::Error::msg)?;
+    Ok((Subject::Copy(id), format!("copy {id}")))
+}
+
+fn has_sides(report: &Report) -> bool {
+    report.status.state == State::Diverged || report.replica().is_some()
+}
+
+fn find_side(report: &Report, name: &str) -> Result<(Subject, String)> {
+    if has_sides(report) {
         if let Some(CopyReport { id, .. }) =
             report.unsettled_copies().find(|it| it.node == name && !it.replica)
         {
@@ -110,7 +127,8 @@ fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
                  that copy, or settle it first, or resolve and give the id of the new one"
             );
         }
-        let side = if name == status.node { Subject::OwnVolume } else { Subject::PeersVolume };
+        let side =
+            if name == report.status.node { Subject::OwnVolume } else { Subject::PeersVolume };
         return Ok((side, format!("{name}'s version, as it is now,")));
     }
     match Vec::from_iter(report.unsettled_copies().filter(|copy| copy.node == name))[..] {

@@ -1,7 +1,6 @@
 //! Every pair, the endangered first.
 
 use maud::{Markup, html};
-use twinvol_host::units::size;
 
 use super::pair::state_label;
 use super::{PAIR_PATH, bar, document, progress, sentence};
@@ -26,7 +25,7 @@ pub fn fleet(pairs: &[Pair]) -> Reply {
                     @let condition = alike[0].condition;
                     b { (alike.len()) }
                     span class={ "pill " (condition.health().name()) } { (condition.name()) }
-                    span { (sentence(condition.advice())) }
+                    span { (sentence(&Pair::advice(alike))) }
                 }
             }
             div #tiles {
@@ -77,7 +76,7 @@ fn rows(pair: &Pair) -> Markup {
                     }
                 }
             }
-            td.number { (figure(pair.unmirrored_bytes, size(pair.unmirrored_bytes))) }
+            td.number { @if pair.all_seen { (figure(pair.unmirrored_bytes, pair.unmirrored())) } @else { (pair.unmirrored()) } }
             td.number { (figure(copies as u64, copies.to_string())) }
         }
         @for copy in pair.kept_copies() {
