@@ -59,13 +59,19 @@ fn assert_makes_no_backup(pair: &Pair, node: &Node, reason: &str) {
     assert_replaces_no_backup(pair, node, reason);
     assert_mentions(&shell(pair, node, "tv_export new.img").refused(), reason);
     assert!(!pair.scratch().join("new.img").exists());
+    assert_mentions(&shell(pair, node, "tv_export - | cat >piped.img").refused(), "--salvage");
+    assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
 }
 
 #[track_caller]
 fn assert_gives_only_new_files(pair: &Pair, node: &Node, record: &Record) {
     assert_replaces_no_backup(pair, node, "may have newer writes");
-    shell(pair, node, "rm -f own.img; tv_export own.img").ok();
-    record.assert_in_image(&pair.scratch().join("own.img"));
+    for export in ["tv_export own.img", "tv_export - | cat >own.img"] {
+        let exported = shell(pair, node, &format!("rm -f own.img; {export}"));
+        assert_mentions(&exported.stderr, "warning: this node is not mirroring");
+        exported.ok();
+        record.assert_in_image(&pair.scratch().join("own.img"));
+    }
 }
 
 #[track_caller]
@@ -73,8 +79,6 @@ fn assert_replaces_no_backup(pair: &Pair, node: &Node, reason: &str) {
     let kept = shell(pair, node, "echo newer >night.img; tv_export night.img --overwrite");
     assert_mentions(&kept.refused(), reason);
     assert_eq!(fs::read(pair.scratch().join("night.img")).unwrap(), b"newer\n");
-    assert_mentions(&shell(pair, node, "tv_export - | cat >piped.img").refused(), "--salvage");
-    assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
     if node.is_running() {
         assert_mentions(&open_now(node).map(drop).unwrap_err(), reason);
         let status = node.run("status", &[]).ok();
@@ -116,7 +120,8 @@ fn in_a_cut_only_the_holders_backups_go_on_even_if_the_standby_takes_over() {
         assert_gives_only_new_files(&pair, standby, &rivals);
         assert_backs_up(&pair, holder, &record);
 
-        // The sales may have moved.
+        // The sales may have moved, and the earlier ones are on both disks.
+        pair.wait_for_replicas();
         client.disconnect().unwrap();
         wait_for_holders(holder, &[side.other().name()]);
         assert_makes_no_backup(&pair, holder, "may have newer writes");
@@ -129,11 +134,11 @@ fn in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it()
     let mut record = Record::written(&pair.a, 0..10);
     record.write(&pair.b, 0..10);
     pair.separate();
-    Record::written(&pair.a, 0..1);
+    let on_a = Record::written(&pair.a, 0..1);
     assert_makes_no_backup(&pair, &pair.b, "may have newer writes");
     record.write(&pair.b, 0..10);
     assert_backs_up(&pair, &pair.b, &record);
-    assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+    assert_gives_only_new_files(&pair, &pair.a, &on_a);
 }
 
 #[test]
@@ -207,9 +212,9 @@ fn the_writes_that_a_resync_brings_count_as_the_last_before_the_next_cut() {
     pair.rejoin("connected");
     pair.separate();
     record.write(&pair.b, 0..10);
-    Record::written(&pair.a, 0..1);
+    let on_a = Record::written(&pair.a, 0..1);
     assert_backs_up(&pair, &pair.b, &record);
-    assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+    assert_gives_only_new_files(&pair, &pair.a, &on_a);
 }
 
 /// With what the pair has, and what only `depot.img` has.

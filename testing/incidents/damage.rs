@@ -372,7 +372,7 @@ fn damage_to_the_last_commit_costs_only_that_block_and_is_reported() {
         looks_torn
     });
     let image = pair.scratch().join("salvage.img");
-    pair.a.run("export", &[text(&image), "--zero-unreadable"]).ok();
+    pair.a.run("export", &[text(&image), "--zero-unreadable", "--cold"]).ok();
     record.without(&[63]).assert_in_image(&image);
 
     pair.a.start();

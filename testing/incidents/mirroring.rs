@@ -20,7 +20,7 @@ fn a_write_is_on_the_other_disk_when_it_is_acknowledged() {
         load.finish_interrupted(&mut record);
 
         let image = pair.scratch().join("survivor.img");
-        pair.node(writer.other()).run("export", &[text(&image)]).ok();
+        pair.node(writer.other()).run("export", &[text(&image), "--cold"]).ok();
         record.assert_in_image(&image);
     }
 }
