@@ -17,7 +17,7 @@ directory. An export that meets such a daemon at its socket waits for it to go a
 
 Never giving way with `--salvage` would bring T46 back for a job that always passes it. A note that the last start was refused would outlast the repair, and needs a disk that takes writes.
 The cost is a second recovery in such an export. If a read error passes meanwhile, the daemon waits for the salvage. A daemon that fails for its settings or certificates still ends the export, which says to stop the unit.
-Tests: `the_export_that_a_refused_start_advises_finishes_beside_further_tries`, `a_salvage_of_a_sound_store_gives_way_to_its_daemon`.
+Tests: `a_salvage_of_a_damaged_log_finishes_beside_further_starts`, `a_salvage_of_a_file_that_is_cut_short_finishes_beside_further_starts`, `a_salvage_of_a_sound_store_gives_way_to_its_daemon`.
 
 ## A rebased chain was called cut short
 

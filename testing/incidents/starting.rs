@@ -185,40 +185,45 @@ fn an_export_of_a_stopped_node_gives_way_to_its_daemon() {
     assert_mentions(&String::from_utf8_lossy(&ended.stderr), "the daemon is starting");
 }
 
-/// U7.
-#[test]
-fn the_export_that_a_refused_start_advises_finishes_beside_further_tries() {
-    for option in ["--salvage", "--zero-unreadable"] {
-        let pair = depot().size_bytes(64 * MIB).config("peer_search = '100ms'").start();
-        let (data, image) = (data_dir(&pair.a), pair.scratch().join("rescue.img"));
-        let mut record = Record::written(&pair.a, 0..100);
-        if option == "--salvage" {
-            pair.a.stop();
-            (0..2).for_each(|it| flip_bit(&data.join("log"), it * BLOCK + 20 + it));
-        } else {
-            sweep(&pair.a);
-            record = Record::written(&pair.a, 0..10);
-            pair.a.stop();
-            let blocks = fs::File::options().write(true).open(data.join("blocks")).unwrap();
-            blocks.set_len(16 * BLOCK).unwrap();
-        }
-        pair.a.try_start().expect_err("its store is damaged");
-        assert_mentions(&pair.a.log_tail(1), &format!("export {option}"));
+/// U7. `a` is stopped, and its store is damaged. The blocks lie apart, so the export waits for its pipe.
+fn assert_a_salvage_outlasts_further_starts(pair: &Pair, record: &Record, advice: &str) {
+    pair.a.try_start().expect_err("its store is damaged");
+    assert_mentions(&pair.a.log_tail(1), advice);
+    let mut export = pair.a.twinvol("export");
+    let mut export = export.args(["-", "--salvage"]).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut output, mut bytes) = (export.stdout.take().unwrap(), vec![0]);
+    output.read_exact(&mut bytes).unwrap();
+    pair.a.try_start().expect_err("its store is still damaged");
+    // The refill need not wait for the export.
+    fs::rename(data_dir(&pair.a), pair.scratch().join("kept")).unwrap();
+    pair.a.start();
+    pair.wait_for("connected");
+    output.read_to_end(&mut bytes).unwrap();
+    assert!(export.wait().unwrap().success(), "it gave way to a start that was refused");
+    let image = pair.scratch().join("rescue.img");
+    fs::write(&image, bytes).unwrap();
+    record.assert_in_image(&image);
+}
 
-        let mut export = pair.a.twinvol("export");
-        let mut export = export.args(["-", "--salvage"]).stdout(Stdio::piped()).spawn().unwrap();
-        let (mut output, mut bytes) = (export.stdout.take().unwrap(), vec![0]);
-        output.read_exact(&mut bytes).unwrap();
-        pair.a.try_start().expect_err("its store is still damaged");
-        // The refill need not wait for the export.
-        fs::rename(&data, pair.scratch().join("kept")).unwrap();
-        pair.a.start();
-        pair.wait_for("connected");
-        output.read_to_end(&mut bytes).unwrap();
-        assert!(export.wait().unwrap().success(), "it gave way to a start that was refused");
-        fs::write(&image, bytes).unwrap();
-        record.assert_in_image(&image);
-    }
+#[test]
+fn a_salvage_of_a_damaged_log_finishes_beside_further_starts() {
+    let pair = depot().size_bytes(64 * MIB).start();
+    let record = Record::written(&pair.a, (0..10_000).step_by(100));
+    pair.a.stop();
+    (0..2).for_each(|it| flip_bit(&data_dir(&pair.a).join("log"), it * BLOCK + 20 + it));
+    assert_a_salvage_outlasts_further_starts(&pair, &record, "export --salvage");
+}
+
+/// Such a store opens for an export, and is refused only by a start.
+#[test]
+fn a_salvage_of_a_file_that_is_cut_short_finishes_beside_further_starts() {
+    let pair = depot().size_bytes(64 * MIB).start();
+    sweep(&pair.a);
+    let record = Record::written(&pair.a, (0..1000).step_by(100));
+    pair.a.stop();
+    let blocks = fs::File::options().write(true).open(data_dir(&pair.a).join("blocks")).unwrap();
+    blocks.set_len(16 * BLOCK).unwrap();
+    assert_a_salvage_outlasts_further_starts(&pair, &record, "export --zero-unreadable");
 }
 
 #[test]
