@@ -30,7 +30,16 @@ From reading the core:
 - Without birth times, a `chown` and then a return to 0.2.0 give a false `WRITES_MAY_BE_LOST`.
 - One full disk stayed `DISK_FULL` although the replica would have fitted. `most_to_fetch` may be too high.
 - The oracle judges only the first slice of a replica that is given up.
-- A salvage around a ruined frame of a merge lacks the peer's merged blocks, and does not count them.
 - One `resolve --merge` hung for 17 s and lost the link, on a very busy machine.
 - Beside 0.2.0, one move of the service stopped sales for 82 s, on a very busy machine.
 - At a round trip of 200 ms, `verify` took 52 s for a nearly empty GiB.
+
+## Repeated with a control: the operator's tools
+
+| Lead | Outcome | Test |
+|---|---|---|
+| A stopped standby whose whole machine has gone back exports old data | Real, and fixed: the peer names the writes that it has. See [T55](bugs/T55-the-nightly-job-stays-on-a-stopped-standby.md) | `a_stopped_standby_whose_machine_has_gone_back_gives_no_backup` |
+| A snapshot named like a node means one thing to `mount`, and another to `release` | Real, and fixed. `mount` took the node, so one could read a copy and then release the snapshot. It now looks a name up as `release` does, and refuses one that could mean both. To refuse in `release` would stop a job whose snapshots are `a` and `b` | `a_name_means_the_same_to_mount_as_to_release` |
+| `import` takes a short device with no known layout | Real, and fixed. It needs `--size`, as the guide already said | `a_short_device_that_shows_no_length_needs_one` |
+| `--size` skips the check of the length | The stated length is checked, but it overrules a file system that says more. That stays: the option is documented as "whatever it looks like", and is the only way past an old signature. The question before the import now says so, with both lengths | The same |
+| A salvage around a ruined frame of a merge lacks the peer's merged blocks, and does not count them | Real, for two of the log's frames, and **not mended.** Only the ruined frame says which blocks were taken, or that it was a merge and no plain `resolve`, whose loser's blocks must stay out. The other node has them, since they are its own writes. The salvage's warning now says so | `a_salvage_around_a_ruined_merge` |
