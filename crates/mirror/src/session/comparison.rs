@@ -20,7 +20,7 @@ impl Session {
     pub(super) fn differences_to_show(&self, versions: &mut Versions) -> Option<BlockSet> {
         let marks_hold = self.marks_hold(versions) == [true; 2];
         match versions.replica().filter(|_| self.is_diverged() && self.is_fed() && !marks_hold) {
-            Some(replica) => versions.compare(replica).cloned(),
+            Some(replica) => versions.compare_checksums(replica),
             None => Some(BlockSet::new()),
         }
     }

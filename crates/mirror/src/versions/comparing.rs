@@ -18,7 +18,7 @@ impl Versions {
         usize::from(self.replica() != Some(other))
     }
 
-    /// Exactly the blocks in which a version differs from the volume now. `None`: later.
+    /// Exactly the blocks that a version does not share with the volume now. `None`: later.
     pub(crate) fn compare(&mut self, other: VersionId) -> Option<&BlockSet> {
         let (place, pair) = (self.place_of_comparison(other), [other, self.volume()]);
         let mut it =
@@ -29,6 +29,8 @@ impl Versions {
                     pair,
                     unexamined,
                     differing,
+                    alike: BlockSet::new(),
+                    unchecked: BlockSet::new(),
                     staged_to,
                     stale,
                     stages_marks: place > 0,
@@ -40,6 +42,19 @@ impl Versions {
             .inspect(|step| it.note(&step.blocks, &step.found));
         let it = self.comparisons.0[place].insert(it);
         it.unexamined.is_empty().then_some(&it.differing)
+    }
+
+    /// The same, less those with equal checksums. Which blocks two versions share depends on how each came
+    /// to this disk, so only this is the same on both nodes. It is for showing, and nothing is dropped by it.
+    pub(crate) fn compare_checksums(&mut self, other: VersionId) -> Option<BlockSet> {
+        self.compare(other)?;
+        let place = self.place_of_comparison(other);
+        let mut it = self.comparisons.0[place].take().expect("it was just asked for");
+        if let Some(step) = self.take_alike(it.pair, &mut it.unchecked) {
+            it.alike.union_with(&step.found);
+        }
+        let it = self.comparisons.0[place].insert(it);
+        it.unchecked.is_empty().then(|| it.differing.clone().without(&it.alike))
     }
 
     /// Whether [`Self::mark_differences`] of this version and the volume may follow in this turn.

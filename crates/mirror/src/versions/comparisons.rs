@@ -18,6 +18,9 @@ pub(super) struct Comparison {
     pub(super) unexamined: BlockSet,
     /// It is right but for those.
     pub(super) differing: BlockSet,
+    /// Those of them that hold the same data in two slots, and those that have yet to be looked at for that.
+    pub(super) alike: BlockSet,
+    pub(super) unchecked: BlockSet,
     /// Before this block the stage has the same, but for those that are `stale`. It has none from here on,
     /// unless this is 0.
     pub(super) staged_to: u32,
@@ -38,6 +41,7 @@ impl Comparison {
         let (gone, new) = (was.clone().without(found), found.clone().without(&was));
         self.differing.subtract(&gone);
         self.differing.union_with(&new);
+        self.unchecked.union_with(found);
         self.stale.union_with(&gone.union(&new).within(0..self.staged_to));
     }
 }
@@ -59,6 +63,7 @@ impl Comparisons {
     /// `is_own`: they have new slots, which no other version can have. That needs no look at the map.
     pub(super) fn written(&mut self, version: VersionId, blocks: Range<u32>, is_own: bool) {
         for it in self.0.iter_mut().flatten().filter(|it| it.pair.contains(&version)) {
+            it.alike.remove_range(blocks.clone());
             if is_own {
                 it.differing.insert_range(blocks.clone());
             } else {
