@@ -118,20 +118,15 @@ pub(super) fn describe(notice: &Notice) -> String {
             "copy {id} keeps {} that were in flight, and are now replaced",
             blocks(*kept)
         ),
+        Notice::OlderBlocksKept { id, blocks: kept } => format!(
+            "copy {id} keeps the older data of {} whose newest write cannot be read",
+            blocks(*kept)
+        ),
         Notice::CopyReleased { id } => format!("released copy {id}"),
         Notice::Snapshot { name, step: step @ (SnapshotStep::Take | SnapshotStep::Release) } => {
             snapshot_step(*step, name)
         }
         Notice::Snapshot { name, step } => format!("WARNING: {}", snapshot_step(*step, name)),
-        Notice::SurroundingsGivenUp { id } => format!(
-            "WARNING: for lack of space, divergence copy {id} now keeps only the blocks that its \
-             node wrote"
-        ),
-        Notice::ReplicaGivenUp { blocks: held } => format!(
-            "WARNING: giving up the replica to make room for this node's own writes; up to {} of the \
-             other node's are on its disk only again",
-            blocks(*held)
-        ),
         Notice::ClientsClosed { connections } => format!(
             "WARNING: closed {connections} connection(s) that had seen writes which this volume \
              lacks; unmount there, and see `twinvol status` before you mount again"

@@ -146,7 +146,7 @@ pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()
         Named::Snapshot(snapshot) => return snapshots::release(directory, snapshot, yes),
         Named::Copy(id, copy) => (id, copy),
     };
-    if copy.in_flight {
+    if !copy.is_volume() {
         confirm(
             &format!(
                 "Copy {id} will be destroyed on both nodes, for good.\n  It holds {}.",
@@ -159,11 +159,11 @@ pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()
         return Ok(());
     }
     ensure!(
-        !copy.replica,
+        !copy.replica || copy.part_of.is_some(),
         "{id} is this node's replica of the other, and may be the only place with its writes; bring \
          that node back or replace it, which needs the link, and release whatever copy is left then"
     );
-    ensure!(report.status.linked, Refusal::NoLink);
+    ensure!(report.status.linked || report.status.nearly_full, Refusal::NoLink);
     let consequences = format!(
         "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.{}\n  \
          To save it first: twinvol export {} --copy {id} FILE",
@@ -173,6 +173,9 @@ pub(super) fn release(directory: &Directory, name: &str, yes: bool) -> Result<()
     );
     confirm(&consequences, yes)?;
     client::ask(directory, &Query::Release(id))?;
-    say!("Released divergence copy {id} on both nodes.");
+    match report.status.linked {
+        true => say!("Released divergence copy {id} on both nodes."),
+        false => say!("Released divergence copy {id}. The other node follows when they meet."),
+    }
     Ok(())
 }

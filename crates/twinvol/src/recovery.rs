@@ -38,6 +38,11 @@ fn show_and_promote(
                 "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
                 copy.uri
             );
+            ensure!(
+                !copy.under_holes,
+                "{id} holds only the older data of some blocks, so it cannot become the volume; read them at {}",
+                copy.uri
+            );
             ensure!(force || !copy.partial, Refusal::CopyIsPartial);
             let mut lines = Vec::from_iter(copy.caveats().map(|caveat| format!("Note, {caveat}.")));
             lines.push(format!(

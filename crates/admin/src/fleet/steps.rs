@@ -280,7 +280,7 @@ fn is_planned(saved: &[Step], pair: &str, action: Option<&String>) -> bool {
 fn release(pair: &Pair, copy: &CopyReport) -> Step {
     let action = destruction_of(copy);
     let able = pair.answering().find(|(_, report)| {
-        (report.status.linked || copy.in_flight)
+        (report.status.linked || report.status.nearly_full || !copy.is_volume())
             && report.copies.iter().any(|held| held.id == copy.id)
     });
     let obstacle = match (able, copy.id.parse::<CopyId>()) {

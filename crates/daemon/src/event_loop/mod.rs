@@ -35,6 +35,7 @@ use self::data_disk::DataDisk;
 use self::report::Asker;
 use self::stop::{Next, Stop};
 use super::clients::Clients;
+use super::filling::Filling;
 use super::gauge::Gauge;
 use super::handle::{Handle, StartAdmin};
 use super::link::{Link, Wish};
@@ -106,6 +107,7 @@ pub(super) struct EventLoop {
     /// Syncs and reads so far, at the last tidy. If they are the same at the next, the node is idle.
     work_at_tidy: Option<u64>,
     resync_rate: ResyncRate,
+    filling: Filling,
     calls: Calls,
     /// Those who wait for a report, and since when.
     askers: Vec<(Duration, Asker)>,
@@ -164,6 +166,7 @@ impl EventLoop {
             next_link_look: Duration::ZERO,
             work_at_tidy: None,
             resync_rate: ResyncRate::default(),
+            filling: Filling::default(),
             calls: Calls::new(calls),
             askers: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES],
@@ -431,6 +434,7 @@ impl EventLoop {
         self.supervisor.show(summary::state_name(status.state));
         let resyncing = Progress::applies_to(&status);
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
+        self.filling.sample(now, status.used_bytes);
         self.tend_lifeline(status.used_bytes);
         self.scrub.note(now, status.scrub);
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;

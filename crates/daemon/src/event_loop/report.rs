@@ -71,6 +71,7 @@ impl EventLoop {
             dial_error: self.link.dial_error(),
             paths: self.link.paths(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
+            filling_bytes_per_hour: self.filling.bytes_per_hour(),
             copies,
             snapshots: SnapshotReport::list(self.node.snapshots(), Some(&self.settings)),
             copy_pinned_bytes: self

@@ -70,6 +70,7 @@ impl Node {
             }
             Export::Copy(id) => {
                 let replica = versions.replica_named(id).filter(|_| !is_fed);
+                let replica = replica.or(versions.former_replica(id));
                 let Some(copy) = versions.catalogue().get(id) else {
                     return unusable
                         .or(replica.map(Source::Local))

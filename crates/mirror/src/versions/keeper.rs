@@ -118,7 +118,8 @@ impl Keeper for Versions {
     }
 
     fn salt_of(&self, copy: CopyId) -> Option<u32> {
-        self.catalogue.get(copy).map(|copy| copy.listing.salt)
+        // A return to 0.3.0 may have noted a former replica as a copy.
+        self.catalogue.get(copy).or(self.catalogue.former(copy)).map(|copy| copy.listing.salt)
     }
 
     fn demand_commit(&mut self) -> Commit {

@@ -158,6 +158,10 @@ fn steady_report(directory: &Directory) -> Result<Report> {
 fn check_whole(copy: &CopyReport) -> Result<()> {
     let CopyReport { id, unreadable_blocks, .. } = copy;
     ensure!(!copy.in_flight, "copy {id} holds only writes that were in flight, and no file system");
+    ensure!(
+        !copy.under_holes,
+        "copy {id} holds only the older data of some blocks, and no file system"
+    );
     ensure!(copy.complete || copy.replica, Refusal::CopyNotHere);
     ensure!(
         !copy.partial && *unreadable_blocks == 0,

@@ -28,7 +28,7 @@ pub(super) fn note_mount(
     copies: &[CopyReport],
 ) -> Result<()> {
     let mut readings = directory.readings()?;
-    let older = copies.iter().filter(|it| side.is_some() && !it.replica && !it.in_flight);
+    let older = copies.iter().filter(|it| side.is_some() && !it.replica && it.is_volume());
     let older_copies = older.map(|it| it.id.clone()).collect();
     let mounted_unix_millis = Some(unix_millis());
     readings.push(Reading { fingerprint, side, older_copies, mounted_unix_millis, evidence: None });
@@ -58,7 +58,7 @@ pub(crate) fn note_evidence(
     if times.any(|mounted| written.is_none_or(|it| it >= UNIX_EPOCH + mounted)) {
         readings
             .iter_mut()
-            .filter(|it| !copy.in_flight && is_its_side(it))
+            .filter(|it| copy.is_volume() && is_its_side(it))
             .for_each(|it| it.side = None);
         readings.push(Reading { fingerprint, evidence: sha256, ..Reading::default() });
         return directory.set_readings(readings);

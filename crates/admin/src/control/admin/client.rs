@@ -180,7 +180,9 @@ mod tests {
             unreadable_blocks: 0,
             partial: false,
             replica: false,
+            part_of: None,
             in_flight: true,
+            under_holes: false,
             on_one_disk: false,
         };
         // Each is listed twice, the second time more briefly.

@@ -34,7 +34,7 @@ impl Node {
             .saturating_add(versions.missing_in_copies())
             .saturating_add(versions.contents().lost_blocks())
             .saturating_add(versions.given_up_blocks()[0]);
-        status.doubt_copies = doubt_copies;
+        status.doubt_copies = doubt_copies.into_iter().filter(|it| !it.under_holes).collect();
         status.resync_total_blocks = total;
         status.resync_remaining_blocks = remaining;
         status.resync_limit_bytes_per_second = self.parts.pacing.limit;

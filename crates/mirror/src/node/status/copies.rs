@@ -8,9 +8,16 @@ use crate::node::state::Node;
 use crate::session::Session;
 
 impl Node {
-    /// Oldest first, and then the replica while nothing feeds it.
+    /// Oldest first, and then the replica while nothing feeds it. Former replicas come last, while their
+    /// copies cannot arrive.
     pub fn copies(&self) -> Vec<CopyInfo> {
-        self.parts.versions.describe_copies(self.phase.session().is_some_and(Session::is_fed))
+        let versions = &self.parts.versions;
+        let mut copies =
+            versions.describe_copies(self.phase.session().is_some_and(Session::is_fed));
+        if !self.phase.peer_has_disk() || versions.is_full() {
+            copies.extend(versions.describe_former_replicas());
+        }
+        copies
     }
 
     /// Oldest first.
@@ -89,8 +96,8 @@ impl Node {
             );
             problems.report(Problem::BlocksLost, blocks > 0, &sentence);
         }
-        for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0 && !copy.replica)
-        {
+        let copies = versions.describe_copies(true);
+        for copy in copies.iter().filter(|copy| copy.unreadable_blocks > 0) {
             let CopyInfo { id, unreadable_blocks, .. } = copy;
             let version = versions.fillable_copy(*id).map(|it| it.version());
             let is_shrunk = version.is_some_and(|it| versions.is_shrunk(it));

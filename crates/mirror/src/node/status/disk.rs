@@ -13,6 +13,7 @@ impl Node {
         status.scrub =
             (versions.config().scrub_bytes_per_second > 0).then_some(self.scrub.progress);
         status.used_bytes = versions.store().used_bytes();
+        status.nearly_full = versions.is_nearly_full();
         status.counters = Counters {
             disk_syncs_total: disk.syncs,
             disk_written_bytes_total: disk.written_bytes,
@@ -58,9 +59,12 @@ impl Node {
         let lost = versions.set(Set::Lost(versions.volume()));
         if let Some(first) = lost.first() {
             let blocks = lost.len();
+            let older = self.doubt_copies().into_iter().rfind(|it| it.under_holes);
+            let older = older.map(|it| format!("; copy {} has older data of such blocks", it.id));
             let sentence = format!(
                 "{blocks} block(s), from block {first} on, are damaged here and could not be had from the \
-                 other node so far; check the link and both disks, and if that lasts, write them again"
+                 other node so far; check the link and both disks, and if that lasts, write them again{}",
+                older.unwrap_or_default()
             );
             problems.report(Problem::BlocksLost, true, &sentence);
         }

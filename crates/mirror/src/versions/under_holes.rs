@@ -1,0 +1,139 @@
+//! A hole never replaces readable data without a copy of it.
+//!
+//! The newest write to such a block may never be readable. The older data is then all that is left, and a
+//! database's page holds many sales. Its copy has those blocks alone, as a copy of writes in flight has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinvol_store::disk::Disk;
+use twinvol_store::{BlockSet, Mark, Record, Recovered, Room, Set, SetOp, VersionId, read_now};
+
+use super::catalogue::Listing;
+use super::notes::{self, HOLDER};
+use super::state::Versions;
+
+/// The salt of such a copy. Other copies of single blocks have 0, and every release passes a salt on.
+const UNDER_HOLES: u32 = 1;
+/// A hole in the replica that is mended within this needs no copy. A switch waits about as long.
+const PASSING: Duration = Duration::from_secs(20);
+
+impl Listing {
+    pub(super) fn is_under_holes(&self) -> bool {
+        self.doubt && self.salt == UNDER_HOLES
+    }
+}
+
+/// Keeps what the replica had under its new holes, until those are mended or have lasted.
+pub(super) struct Holder {
+    /// A branch of the replica, whose changed blocks are those.
+    pub(super) version: VersionId,
+    /// The replica, and until when its holes may pass. `None` after a start.
+    awaits: Option<(VersionId, Duration)>,
+}
+
+#[derive(Default)]
+pub(super) struct UnderHoles {
+    /// See [`under_last_commits`], until the log has room for them.
+    last_commits: BTreeMap<u32, Bytes>,
+    pub(super) holder: Option<Holder>,
+}
+
+impl UnderHoles {
+    pub(super) fn at_start(disk: &mut dyn Disk, store: &Recovered) -> UnderHoles {
+        let version = notes::load(store.contents.note(HOLDER)).ok();
+        let holder = version
+            .filter(|&it| store.contents.has(it))
+            .map(|version| Holder { version, awaits: None });
+        UnderHoles { last_commits: under_last_commits(disk, store), holder }
+    }
+}
+
+/// What the volume had in the blocks that the store cannot read in its last commits. Those may have been
+/// answered, so they stay. But they may as well be torn, and these the last that were answered.
+fn under_last_commits(disk: &mut dyn Disk, store: &Recovered) -> BTreeMap<u32, Bytes> {
+    let (contents, covered) = (&store.contents, &store.doubts.covered);
+    let mut holes = BlockSet::new();
+    for &(block, new, _) in covered {
+        if contents.load_now(disk, block..block + 1).entry(contents.volume(), block) == Some(new) {
+            holes.insert_range(block..block + 1);
+        }
+    }
+    // Of several for one block, the last that can be read stays.
+    let older = covered.iter().filter(|(block, ..)| holes.contains(*block));
+    let read = older.flat_map(|&(block, _, old)| read_now(disk, vec![(block, old)]).0);
+    read.filter_map(|it| Some((it.number, it.data?))).collect()
+}
+
+impl Versions {
+    /// `old` was the volume until the switch in this commit, and is about to be dropped.
+    pub(super) fn keep_under_holes(&mut self, old: VersionId) {
+        let new = self.volume();
+        let mut blocks = self.set(Set::Lost(new)).clone().without(self.set(Set::Lost(old)));
+        // Zeros need no copy, nor does the very block that cannot be read. If the map says "later", all are kept.
+        if let [Some(olds), Some(news)] = [old, new].map(|it| self.map().slots_among(it, &blocks)) {
+            let news = BTreeMap::from_iter(news);
+            let is_older = |(block, entry): &(_, _)| news.get(block) != Some(entry);
+            blocks = olds.into_iter().filter(is_older).map(|(block, _)| block).collect();
+        }
+        self.copy_under_holes(old, blocks);
+    }
+
+    /// The replica has an earlier write of the peer's in this block, and is about to get a hole there.
+    pub(super) fn hold_under_hole(&mut self, replica: VersionId, block: u32) {
+        let holder = self.under_holes.holder.take().map(|it| it.version);
+        let version = holder.unwrap_or_else(|| self.store.branch(replica));
+        if holder.is_none() {
+            notes::save(&mut self.store, HOLDER, &version);
+        }
+        self.share(replica, version, (block..block + 1).into());
+        self.edit(Set::Changed(version), SetOp::Union, (block..block + 1).into());
+        self.under_holes.holder =
+            Some(Holder { version, awaits: Some((replica, self.now + PASSING)) });
+    }
+
+    /// At the end of each turn.
+    pub(super) fn review_under_holes(&mut self) {
+        self.keep_under_last_commits();
+        let Some(&Holder { version, awaits }) = self.under_holes.holder.as_ref() else { return };
+        let mut blocks = self.set(Set::Changed(version)).clone();
+        if let Some((replica, until)) = awaits.filter(|it| self.contents().has(it.0)) {
+            blocks = blocks.intersection(self.set(Set::Lost(replica)));
+            if !blocks.is_empty() && self.now < until && self.replica() == Some(replica) {
+                return;
+            }
+        }
+        self.under_holes.holder = None;
+        notes::remove(&mut self.store, HOLDER);
+        // `empty` drops it, once the peer can read all of those blocks.
+        if self.contents().has(version) {
+            self.make_excerpt(
+                version,
+                blocks,
+                self.ledger.peer.clone().unwrap_or_default(),
+                UNDER_HOLES,
+            );
+            self.store.log(Record::Drop(version));
+        }
+    }
+
+    /// This joins the first commit that has room.
+    fn keep_under_last_commits(&mut self) {
+        let count = self.under_holes.last_commits.len();
+        if count == 0 || self.store.room(count) != Room::Yes {
+            return;
+        }
+        let (branch, mut blocks) = (self.store.branch(self.volume()), BlockSet::new());
+        for (block, data) in std::mem::take(&mut self.under_holes.last_commits) {
+            self.store.write_to_slot(branch, block, data, Mark::Fetched);
+            blocks.insert_range(block..block + 1);
+        }
+        self.copy_under_holes(branch, blocks);
+        self.store.log(Record::Drop(branch));
+    }
+
+    fn copy_under_holes(&mut self, from: VersionId, blocks: BlockSet) {
+        self.make_excerpt(from, blocks, self.ledger.identity.node.clone(), UNDER_HOLES);
+    }
+}
