@@ -56,6 +56,17 @@ fn a_token_that_is_cut_short_replaced_or_old_makes_nothing() {
 }
 
 #[test]
+fn init_warns_of_a_disk_with_no_room_for_a_copy() {
+    let (pair, disk) = (depot().init(), Mount::small(2048 * MIB));
+    for (size_bytes, warns) in [(256 * MIB, false), (1024 * MIB, true)] {
+        let dir = disk.join(&size_bytes.to_string());
+        let output = Node::new(Settings { dir, size_bytes, ..pair.a.settings.clone() }).try_init();
+        assert_eq!(output.stderr.contains("and one copy of it"), warns, "{}", output.stderr);
+        assert_eq!(output.ok().lines().count(), 1);
+    }
+}
+
+#[test]
 fn init_warns_only_if_the_disk_is_smaller_than_the_volume() {
     let pair = depot().init();
     let disk = rustix::fs::statvfs(pair.scratch()).unwrap();

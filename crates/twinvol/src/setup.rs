@@ -6,6 +6,7 @@ use std::path::absolute;
 use anyhow::{Context, Result, bail, ensure};
 use twinvol_admin::control::Query;
 use twinvol_admin::control::client::Connection;
+use twinvol_admin::report::growth::small_disk;
 use twinvol_admin::report::summary::ONE_DISK;
 use twinvol_daemon::clients;
 use twinvol_daemon::link::key_check;
@@ -15,7 +16,6 @@ use twinvol_host::directory::keys::{PublicKey, SecretKey};
 use twinvol_host::directory::operators::check_operators;
 use twinvol_host::directory::settings::{HostPort, NbdAddress, NbdTls, Settings};
 use twinvol_host::system::service;
-use twinvol_host::units;
 
 use super::args::Init;
 
@@ -97,13 +97,9 @@ pub(super) fn create(directory: &Directory, settings: &Settings) -> Result<Publi
     }
     let disk =
         rustix::fs::statvfs(directory.data()).map(|it| it.f_blocks.saturating_mul(it.f_frsize));
-    if let Some(disk) = disk.ok().filter(|bytes| (1..settings.size.0).contains(bytes)) {
-        eprintln!(
-            "Warning: the disk of {} has {}, which is smaller than the volume's {}. Writes fail once it is full.",
-            directory.data().display(),
-            units::size(disk),
-            units::size(settings.size.0)
-        );
+    let small = |disk| small_disk(settings.size.0, disk, settings.reserve.unwrap_or_default());
+    if let Some(warning) = disk.ok().filter(|&bytes| bytes > 0).and_then(small) {
+        eprintln!("Warning, for {}: {warning}.", directory.data().display());
     }
     Ok(key)
 }
