@@ -70,7 +70,7 @@ promises! {
     CountsCopies: "\"nothing on one disk only\" holds for copies too",
     SalesBeforeFetch: "a fetch never makes a sale fail",
     OutlastsDamage: "read errors and damaged files cost no sale",
-    OneWholeCopy: "two full disks leave a copy whole on one of them",
+    WholeCopies: "two full disks each keep all of a copy",
     NoStaleHolder: "a holder never writes over sales that it has not seen",
     ActsAsShown: "a command does what it showed, or nothing",
     NoBlankBesideData: "accept starts no blank volume beside a disk with data",

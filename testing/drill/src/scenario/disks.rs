@@ -279,7 +279,7 @@ fn make_room(stage: &Stage, node: Node, chunks: Vec<u64>) -> Result<()> {
 }
 
 pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
-    // A copy may give up its surroundings on a full disk, and the drill expects them.
+    // Beside a copy, overwrites need room too.
     stage.release_all()?;
     cast.begin(stage);
     let disk = &stage.depot.disks[cast.victim];
@@ -321,7 +321,7 @@ pub(super) fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {
     calm(stage, cast)
 }
 
-/// A pair's disks are of one size, so they fill together. They may not both give up a copy's blocks.
+/// A pair's disks are of one size, so they fill together. Neither may give up a copy's blocks.
 pub(super) fn both_full(stage: &Stage, cast: &Cast) -> Result<()> {
     let (winner, spare) = (cast.writer, stage.depot.area.spare());
     let booth = &Booth::new(stage);
@@ -345,19 +345,18 @@ pub(super) fn both_full(stage: &Stage, cast: &Cast) -> Result<()> {
     });
     stage.reach("pairs with both disks full");
     stage.linger(500..1500);
-    for node in NODES {
-        stage.recorder.event(What::DiskBack(node), || stage.depot.disks[node].make_room())?;
-    }
-    await_two_disks(stage)?;
     let lacks = |node| {
         let found = booth.in_copy(node, &copy)?;
         anyhow::Ok(losers.iter().zip(found).filter(|&(&had, has)| had && !has).count())
     };
     let lacking = [lacks(0)?, lacks(1)?];
-    stage.recorder.inspect(Promise::OneWholeCopy, lacking.contains(&0), || {
+    stage.recorder.inspect(Promise::WholeCopies, lacking == [0, 0], || {
         format!("copy {copy} lacks {lacking:?} of the loser's sales on the two nodes")
     });
-    // The end of a round expects each copy to be whole on both.
+    for node in NODES {
+        stage.recorder.event(What::DiskBack(node), || stage.depot.disks[node].make_room())?;
+    }
+    await_two_disks(stage)?;
     stage.release_all()
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The oracle knows what clients sent and got, which faults were injected, what operators asked and
 //! were answered, and what `status` and the copies show, on a running node or on a copy of its disk.
-//! It reads nothing else of a node, but for the notices of a loss, a release and a replica given up.
+//! It reads nothing else of a node, but for the notices of a loss and a release.
 //! What a node says of itself decides only which promise applies: one that says `connected` is held
 //! to more than one that says `separated`.
 //!
@@ -270,6 +270,8 @@ pub(crate) struct Oracle {
     damage: Vec<Damage>,
     /// Pieces of writes in doubt that met a read error, and may have been written over before that passed.
     written_over_unread: Pieces,
+    /// A page has been damaged, or a read of one has failed.
+    had_unreadable_data: bool,
     /// Blocks whose read errors excuse nothing any more, and since when.
     passed_errors: BTreeMap<u32, Duration>,
 }
@@ -322,6 +324,7 @@ impl Oracle {
             releases: BTreeMap::new(),
             damage: Vec::new(),
             written_over_unread: Pieces::default(),
+            had_unreadable_data: false,
             passed_errors: BTreeMap::new(),
         }
     }

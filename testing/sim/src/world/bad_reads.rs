@@ -103,6 +103,12 @@ impl World {
         disk.flip_bit(File::Log, page, &mut self.rng);
     }
 
+    /// Like [`Self::tear_sector`], but the oracle takes the write in that page for damaged.
+    pub fn lose_sector(&mut self, side: Side, page: usize) {
+        self.oracle.page_damaged(side, self.machines[side].disk.page(File::Log, page));
+        self.tear_sector(side, page);
+    }
+
     /// A power loss has left that page of the log unreadable. The oracle excuses nothing for it.
     pub fn tear_sector(&mut self, side: Side, page: usize) {
         self.machines[side].disk.make_unreadable(File::Log, page);

@@ -173,7 +173,7 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
 
 /// Until the whole copy has arrived, that is the only second home of its writes. The next test needs it.
 #[test]
-fn a_promote_during_a_paused_resync_keeps_the_partial_replica_beside_the_whole_copy() {
+fn a_promote_during_a_paused_resync_keeps_the_partial_replica_until_the_whole_copy_has_arrived() {
     let mut pair = diverged_pair(8);
     let losers = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_and_settle();
@@ -182,13 +182,17 @@ fn a_promote_during_a_paused_resync_keeps_the_partial_replica_beside_the_whole_c
     pair.heal_until(State::Diverged);
     pair.run_for(millis(1000));
     promote(&mut pair, B, losers, false).unwrap();
+    let new_in_a_cut = |pair: &mut Pair, side| {
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        pair.separate();
+        let new = copies(pair, side).into_iter().filter(|it| it.id != losers && !it.replica);
+        Vec::from_iter(new.map(|it| (it.partial, it.unreadable_blocks > 0)))
+    };
+    assert_eq!(new_in_a_cut(&mut pair, A), [(false, false), (true, true)]);
     pair.limit_resync(None);
-    pair.run_for(millis(3000));
     for side in Side::BOTH {
-        let new = copies(&pair, side).into_iter().filter(|it| it.id != losers && !it.replica);
-        let mut new = Vec::from_iter(new.map(|it| (it.partial, it.unreadable_blocks > 0)));
-        new.sort();
-        assert_eq!(new, [(false, false), (true, true)]);
+        assert_eq!(new_in_a_cut(&mut pair, side), [(false, false)]);
     }
 }
 
@@ -286,9 +290,8 @@ fn promoted_in_a_resync(seed: u64) -> (Pair, Vec<twinvol_sim::WriteId>) {
     (pair, sales)
 }
 
-/// Open: T69.
+/// T69.
 #[test]
-#[should_panic = "a partial copy stays"]
 fn a_half_fetched_replica_goes_on_as_the_copy_that_a_promotion_has_made() {
     for seed in 0..6 {
         let (mut pair, sales) = promoted_in_a_resync(seed);
@@ -310,12 +313,104 @@ fn a_half_fetched_replica_goes_on_as_the_copy_that_a_promotion_has_made() {
     }
 }
 
+/// U5. `sells_on`: A has sold more in a second cut, so its copy is not the version that B was fetching.
+#[test]
+fn a_new_disk_after_a_promotion_in_a_fetch_is_no_loss() {
+    for (seed, fetched, sells_on) in [(0, 1..80, false), (1, 1..80, true), (2, 0..1, true)] {
+        let mut pair =
+            Pair::level_with(twinvol_sim::Setup::new(seed, twinvol_sim::Layout::dense(100)));
+        let night = crate::snapshots::take(&mut pair, A, "night");
+        pair.split_writing(A, &Vec::from_iter(0..100), &[7]);
+        pair.limit_resync(Some(64 << 10));
+        pair.heal_until(State::Diverged);
+        pair.until(|world| crate::missing_blocks(world, B) > 80);
+        pair.until(|world| fetched.contains(&crate::missing_blocks(world, B)));
+        pair.limit_resync(Some(0));
+        if sells_on {
+            pair.split_writing(A, &[0, 99], &[]);
+        }
+        let sales = crate::volume(&mut pair, A);
+        let copy = crate::promote(&mut pair, A, night, false).unwrap().unwrap();
+        pair.heal_until(State::Diverged);
+        pair.run_for(millis(3000));
+        let listed = Side::BOTH
+            .map(|side| Vec::from_iter(crate::copies(&pair, side).iter().map(|it| it.id)));
+        assert_eq!(listed, [[copy], [copy]]);
+
+        pair.empty_disk(B);
+        pair.start(B);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(3000));
+        for side in Side::BOTH {
+            // B's own sale may not have reached A.
+            assert!(pair.status(side).losses.iter().all(|it| it.node == B.name()));
+            let answer = pair.command(side, Command::Verify(0..u32::MAX));
+            let Ok(twinvol_mirror::Answer::Verified(found)) = answer else { panic!("{answer:?}") };
+            assert_eq!((found.differing_blocks, found.damaged_copy_blocks), (0, 0));
+            assert_eq!(crate::image(&mut pair, side, twinvol_mirror::Export::Copy(copy)), sales);
+        }
+    }
+}
+
+fn former_replica(pair: &Pair) -> Option<twinvol_mirror::CopyId> {
+    crate::copies(pair, B).into_iter().find(|it| it.part_of.is_some()).map(|it| it.id)
+}
+
+/// G11.
+#[test]
+fn a_former_replica_is_listed_while_the_peer_is_away_and_can_be_promoted() {
+    let (mut pair, sales) = promoted_in_a_resync(0);
+    assert_eq!(former_replica(&pair), None);
+    pair.kill(A);
+    pair.power_cycle(B);
+    pair.run_for(millis(5000));
+    let former = former_replica(&pair).unwrap();
+    let export = twinvol_mirror::Export::Copy(former);
+    let arrived = Vec::from_iter((0..100).filter(|&it| pair.try_read(B, export, it).is_ok()));
+    assert!(arrived.len() >= 20);
+    assert_eq!(
+        crate::promote(&mut pair, B, former, false),
+        Err(twinvol_mirror::Refusal::CopyIsPartial)
+    );
+    crate::promote(&mut pair, B, former, true).unwrap();
+    assert!(arrived.into_iter().all(|block| pair.read(B, block) == sales[block as usize]));
+}
+
+#[test]
+fn a_former_replica_goes_with_a_release_of_its_copy() {
+    let (mut pair, _) = promoted_in_a_resync(0);
+    let copy = crate::only_copy(&pair, A).id;
+    pair.command(A, Command::Release(copy)).unwrap();
+    pair.separate();
+    assert_eq!(former_replica(&pair), None);
+    assert!(crate::copies(&pair, B).iter().all(|it| it.replica));
+}
+
+#[test]
+fn a_former_replica_becomes_a_copy_if_its_copy_arrives_with_a_hole() {
+    let (mut pair, sales) = promoted_in_a_resync(0);
+    pair.separate();
+    let former = former_replica(&pair).unwrap();
+    assert_eq!(pair.read_copy(B, former, 0), sales[0]);
+    pair.run_for(millis(1500));
+    assert!(pair.damage_block(A, 99, true));
+    pair.limit_resync(None);
+    pair.heal_link();
+    pair.run_for(millis(10_000));
+    for side in Side::BOTH {
+        assert!(
+            crate::copies(&pair, side).iter().any(|it| it.id == former && it.part_of.is_none())
+        );
+    }
+}
+
 #[test]
 fn what_had_arrived_of_that_copy_outlasts_the_other_disk_and_the_rest_is_a_loss() {
     let (mut pair, sales) = promoted_in_a_resync(0);
-    let copy = crate::copies(&pair, B)[0].id;
     pair.empty_disk(A);
     pair.run_for(millis(3000));
+    let copy = former_replica(&pair).unwrap();
     let kept = |pair: &mut Pair| {
         (0..100).zip(&sales).filter(|&(block, &sale)| crate::is_kept(pair, B, block, sale)).count()
     };
