@@ -91,7 +91,7 @@ pub(crate) fn store_bytes(node: &Node) -> [Vec<u8>; 3] {
 }
 
 /// Unpacked files are a restored backup, whatever their format.
-fn start_and_accept(pair: &Pair) {
+pub(crate) fn start_and_accept(pair: &Pair) {
     pair.start();
     wait_for_problem(&pair.a, "mirroring is refused");
     wait_until("both nodes show the same losses", || {
