@@ -1,6 +1,6 @@
 # K9: An unreleased copy fills the disk, and stops sales in a cut
 
-Status: open
+Status: a limit of room
 Found by: a review of 0.2.0's own records. It is what is left of [S9](S09-a-waiting-copy-fills-the-disk.md).
 
 ## How it showed
@@ -33,3 +33,7 @@ One design was not built. Under the third rule no node has a stored right to giv
 ## Cost
 
 None, since nothing was changed.
+
+## In 0.4.0
+
+Both nodes now keep the whole copy, and the manual asks for a disk on which one copy always fits. `with_room_for_two_volumes_no_sale_fails` replaces the expected failure. See [the rule for a full disk](../a-full-disk-keeps-its-copies.md).

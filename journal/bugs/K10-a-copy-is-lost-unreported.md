@@ -1,6 +1,6 @@
 # K10: A full disk and a dead one spoil a copy, with no loss reported
 
-Status: open in part
+Status: fixed
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -38,3 +38,7 @@ These fail without the fix: `what_a_copy_gives_up_after_its_keeper_has_died`, bo
 ## Cost
 
 Such a copy needs an `accept`. A full second node fails more writes while the first's disk is out, or has a damaged block.
+
+## In 0.4.0
+
+Nothing is given up any more, so what was left has gone with the mechanism, and so have most of the tests above. See [the rule for a full disk](../a-full-disk-keeps-its-copies.md).

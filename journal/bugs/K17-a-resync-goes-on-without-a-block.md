@@ -1,6 +1,6 @@
 # K17: A resync goes on without a block that was unreadable for 20 s
 
-Status: impossible for any two nodes
+Status: fixed
 Found by: a review of the known limits.
 
 ## How it showed
@@ -20,4 +20,4 @@ In the first, going on loses nothing. The switch drops only what that sale had o
 
 ## Cost
 
-None, since nothing was changed.
+Going on is forced. But the switch also dropped what the volume had in that block, which may be a page with earlier sales. That is now kept in a copy, which needs a `release`: see [the rule for holes](../older-data-under-holes.md).

@@ -1,6 +1,6 @@
 # K18 and K37: What giving up a replica costs
 
-Status: open in part
+Status: fixed
 Found by: a review of [N113](N113-a-flapping-link-keeps-a-full-disks-replica.md)'s costs.
 
 ## How it showed
@@ -43,3 +43,7 @@ A later cut has only the `reserve` for its sales, where it had all of the replic
 With 200 ms for each operation of the peer's disk, one test's sale failed in a meeting that took over 2 s. That node did not measure its room, and so met again for each slice. One that measures, as the daemon does, leaves such a peer, and then uses up its reserve. Keeping the disk full until the slices would fit again was tried, and changed nothing.
 
 `no_sale_fails_beside_a_replica_whose_source_stays_slow` is expected to fail. So is the first case. Its twin sends the sale again, and goes on to check for rot.
+
+## In 0.4.0
+
+Nothing is given up any more, so what was left has gone with the mechanism, and so have most of the tests above. See [the rule for a full disk](../a-full-disk-keeps-its-copies.md).

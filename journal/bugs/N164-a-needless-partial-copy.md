@@ -1,6 +1,6 @@
 # N164: A promote during a paused resync leaves a needless partial copy
 
-Status: not a bug
+Status: fixed
 Found by: an independent tester of the core.
 
 ## How it showed
@@ -21,3 +21,7 @@ The replica had a sale in a block that was missing because of a later one, and t
 ## Tests
 
 `a_sale_that_had_reached_a_partial_replica_outlasts_the_promoting_nodes_disk` has that run. `a_promote_during_a_paused_resync_keeps_the_partial_replica_beside_the_whole_copy` replaces the expected failure.
+
+## Later
+
+The partial copy proved to cause a false loss. [U5](U5-a-false-loss-after-a-promote-in-a-fetch.md) keeps the replica just as long, but on its own node, and ends it by itself.

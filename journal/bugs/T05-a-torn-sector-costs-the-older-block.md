@@ -1,6 +1,6 @@
 # T5: A sector that a power loss tears costs the older block under it
 
-Status: open in part
+Status: fixed
 Found by: an independent test of the store.
 
 ## How it showed
@@ -27,4 +27,5 @@ In the simulator's `bad_sectors.rs`: `a_torn_sector_under_an_unanswered_write_co
 
 One more commit when a save of the memo takes over 250 ms, with a note that 0.2.0 ignores.
 If the memo is lost as well, the torn sector still costs its block, which is reported. In one run the power fails within a write. In the other that write is answered, the power fails, and its sector goes bad. Only the memo differed, short of a third sync for every write.
-`a_torn_sector_costs_no_older_sale_if_the_memo_is_lost` is expected to fail.
+So the EIO is forced, but the loss of the older block was not. That is now kept in a copy: see [the rule for holes](../older-data-under-holes.md).
+`a_torn_sector_costs_no_older_sale_if_the_memo_is_lost` demands both.

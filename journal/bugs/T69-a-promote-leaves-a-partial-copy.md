@@ -1,11 +1,11 @@
 # T69: A promote while the peer catches up leaves a needless `COPY_UNREADABLE`
 
-Status: open
+Status: fixed
 Found by: an independent test of snapshots.
 
 ## How it showed
 
-Both nodes called a copy unreadable, although another copy had all of its sales. Nothing is lost.
+Both nodes called a copy unreadable, although another copy had all of its sales. Nothing is lost, but it leads to a false loss: see [U5](U5-a-false-loss-after-a-promote-in-a-fetch.md).
 
 ## Cause
 
@@ -21,10 +21,14 @@ Nor does the patch help if the peer wrote more in a second cut before it promote
 
 Dropping the replica would put its sales on one disk until the whole copy has arrived, as in [T2](T02-an-import-drops-the-peers-sales.md). Ending the partial copy afterwards was not built, since only an operator may end a listed copy.
 
+## Fix
+
+See U5. The replica stays on its node, unlisted, until the whole copy has arrived.
+
 ## Tests
 
-`a_half_fetched_replica_goes_on_as_the_copy` is expected to fail. `what_had_arrived_of_that_copy_outlasts_the_other_disk` holds what the partial copy is for.
+`a_half_fetched_replica_goes_on_as_the_copy` failed before. `what_had_arrived_of_that_copy_outlasts_the_other_disk` holds what the partial copy is for.
 
 ## Cost
 
-None, since nothing was changed.
+See U5.
