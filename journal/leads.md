@@ -25,11 +25,9 @@ From reading the core:
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
 - In one run on a full XFS that never became level, `empty` was refused too.
 - `nbdfuse` once ended on its own assertion, `in_flight >= 1`, which could fail a test.
-- After promotions, the two nodes' counts in `diff` can disagree.
 - `empty` sometimes says that the volume would not fit, 15 s after the peer has freed enough.
 - Without birth times, a `chown` and then a return to 0.2.0 give a false `WRITES_MAY_BE_LOST`.
 - One full disk stayed `DISK_FULL` although the replica would have fitted. `most_to_fetch` may be too high.
-- The oracle judges only the first slice of a replica that is given up.
 - One `resolve --merge` hung for 17 s and lost the link, on a very busy machine.
 - Beside 0.2.0, one move of the service stopped sales for 82 s, on a very busy machine.
 - At a round trip of 200 ms, `verify` took 52 s for a nearly empty GiB.
