@@ -54,7 +54,7 @@ In both rows the pair separated for a few seconds under the pressure, and was le
 ## Cost
 
 The service starts with `CAP_SYS_RESOURCE`, may call `capset`, and may take real-time priority 1. Its exposure in `systemd-analyze security` is now 2.0, which is the package's limit.
-Up to 13 MiB of code stay in memory. With a client on its own machine a service holds about 224 MiB, even when idle, and gives none back until that client has gone.
+Up to 13 MiB of code stay in memory. With a client on its own machine a service holds about 226 MiB, even when idle, and gives none back until that client has gone.
 Its event loop then does without `busy_poll`, and loses up to 5% of a saturated core. Neither was measured.
 A daemon that systemd did not start has no lifeline, and one that is refused the priority has only the pool.
 
@@ -62,7 +62,9 @@ A daemon that systemd did not start has no lifeline, and one that is refused the
 
 In 0.3.0 the pool's test failed about one run in ten on a busy machine. A comparison of the daemon's page table before and after the write showed two causes, in 3 runs of 60 each.
 
-- **The pool was only the five or six chunks of 32 MiB in which a trial allocation had fitted.** Each thread begins its search at another chunk, so real allocations lie less tightly. Twice the event loop opened one more chunk, and once the largest request found no two free neighbours, which cost 8,195 faults. The pool now always has seven chunks, which is 224 MiB.
+- **The pool was only the five or six chunks of 32 MiB in which a trial allocation had fitted.** Each thread begins its search at another chunk, so real allocations lie less tightly. Twice the event loop opened one more chunk, and once the largest request found no two free neighbours, which cost 8,195 faults.
+  Faulting in seven chunks left 2 runs of 120 with one new page outside them, presumably in the allocator's own tables. Allocating in all seven as well ended that, and left 1 run of 240 in which a small block opened an eighth.
+  So the pool has seven chunks and the first 2 MiB of the next, which is 226 MiB. That is a margin, and no proof: the allocator promises nothing about where a block goes.
 - **The kernel was moving a page** to compact memory, and a disk thread touched it. That counts as a fault, and takes no memory. [The test was changed](../changed-tests/0.4.0-ci.md).
 
 ## Attempts that failed

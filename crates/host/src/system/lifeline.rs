@@ -15,7 +15,7 @@ use nix::libc;
 
 use super::priority;
 
-/// So many blocks of so many KiB. The pool is the chunks that they lie in, and a spare one or two: 224 MiB.
+/// So many blocks of so many KiB. The pool is the chunks that they lie in, and a spare one or two: 226 MiB.
 /// The first is for the largest request.
 const POOL: [(usize, usize); 5] = [(1, 33 << 10), (48, 1 << 10), (64, 256), (256, 64), (4096, 4)];
 /// The map takes 12 MiB of the pool for so much data.
@@ -77,21 +77,34 @@ fn fill_pool() {
     const CHUNK_BYTES: usize = 32 << 20;
     /// Beside a large map, the small blocks fill gaps in hundreds.
     const CHUNKS: usize = 7;
+    /// Large blocks may fill the chunks of small ones, but not the reverse. So a small block now and
+    /// then opens one more chunk, although those have room.
+    const OF_THE_NEXT_BYTES: usize = 2 << 20;
     let mut shares = BTreeMap::<usize, usize>::new();
-    for block in blocks(1) {
+    let mut count = |block: &Vec<u8>| {
         for end in [0, block.capacity() - 1].map(|at| block.as_ptr().addr() + at) {
             *shares.entry(end / CHUNK_BYTES).or_default() += block.capacity();
         }
+        shares.len()
+    };
+    let mut held = blocks(1);
+    let mut used = held.iter().map(&mut count).max().unwrap_or_default();
+    // They fit into five or six. But each thread begins its search at another chunk, so real blocks lie
+    // less tightly, or part the two that the largest needs. The spare chunks are allocated too, since
+    // the allocator's own tables take a page at a chunk's first use.
+    while used <= CHUNKS {
+        let spare = Vec::with_capacity(1 << 20);
+        used = count(&spare);
+        held.push(spare);
     }
+    drop(held);
     mimalloc::collect(true);
-    // Here the blocks have fitted into five or six. But each thread begins its search at another chunk,
-    // so later they lie less tightly, or part the two that the largest needs. Then the next are taken.
-    let last = shares.keys().copied().max().unwrap_or_default();
     let mut chunks = Vec::from_iter(shares);
     chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
     on_own_thread(move || {
-        for chunk in chunks.into_iter().map(|(chunk, _)| chunk).chain(last + 1..).take(CHUNKS) {
-            populate(chunk * CHUNK_BYTES, CHUNK_BYTES, libc::MADV_POPULATE_WRITE);
+        let parts = [CHUNK_BYTES; CHUNKS].into_iter().chain([OF_THE_NEXT_BYTES]);
+        for ((chunk, _), bytes) in chunks.into_iter().zip(parts) {
+            populate(chunk * CHUNK_BYTES, bytes, libc::MADV_POPULATE_WRITE);
         }
         // Code that has yet to run needs memory too.
         for (start, end) in super::memory::mapped_files() {
