@@ -13,6 +13,8 @@ They had a rig, a disk, a load and a checker of their own. No script used the la
 | `two-full-disks-and-a-copy` (T50) | `reserve::two_full_disks_sell_again` | The script passed whether or not sales came back. The incident allows only ENOSPC after the trim, demands sales once the copy is released, and reads all back |
 | `a-reconnect-beside-a-half-open-connection-tears` | `networks::a_backup_that_reconnects_beside_its_half_open_connection` | The script was on no list, and never ran |
 
+Four of them fail on release 0.2.0: both of T3, T105 and the half-open connection. That of T72 passes there, and so does its script. That of T50 was not tried there.
+
 A script that broke was run again, up to five times. An incident is not. The two of T3 play a try again if the pair has diverged, four times at most, since both nodes then wrote alone.
 
 The folder also had four stories that nothing played. They are now in `testing/sim/stories`. Three pass, and the fourth shows a known failure.
