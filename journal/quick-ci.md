@@ -36,3 +36,4 @@ The test of the memory pool had failed one run in seven under load. It had [thre
 ## `make quick`
 
 It builds at `opt-level = 1` with 256 units and no debug information, and leaves out the daemon's binary, the incidents and the drills. It runs about 940 tests: the libraries' own, and the scripted simulations but for the modules with long ones.
+After one line had changed in `writes/order.rs`, the build took 19 s (45 CPU-seconds). The tests took 136 s on five threads, which should be under 30 s on 32 idle cores, and is minutes on two.
