@@ -8,9 +8,9 @@ use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::Record;
 
 use super::notes::{self, REMADE};
-use super::progress::{Doubt, Finding};
-use super::receipts::{Receipt, Receipts};
 use super::state::Versions;
+use crate::log::{Doubt, Finding};
+use crate::log::{Receipt, Receipts};
 
 /// Twice what one cut can leave. Beyond it the note begins again, and a copy may then be made.
 const MOST_BYTES: usize = 64 << 10;

@@ -9,10 +9,10 @@ use twinvol_history::WriteNumber;
 use twinvol_store::BlockSet;
 
 use super::notes::{self, SPARED};
-use super::progress::Doubt;
 use super::state::Versions;
 use crate::api::MAX_REQUEST_BLOCKS;
 use crate::durability::Logged;
+use crate::log::Doubt;
 
 /// Beyond these, one range stands for all. An unanswered write in a gap then gives way too, as any may.
 const MOST_RANGES: usize = 64;

@@ -7,19 +7,19 @@ use twinvol_history::{GenerationId, WriteNumber};
 use twinvol_memo::{Digest, Unsent};
 
 #[derive(Default)]
-pub(super) struct Named {
+pub(crate) struct Named {
     digests: BTreeMap<(GenerationId, u64), Digest>,
     /// What each of the last saves names beyond its note, oldest first.
     saves: VecDeque<Vec<Unsent>>,
 }
 
 impl Named {
-    pub(super) fn add(&mut self, write: WriteNumber, digest: Digest) {
+    pub(crate) fn add(&mut self, write: WriteNumber, digest: Digest) {
         self.digests.insert((write.generation, write.count), digest);
     }
 
     /// The driver has been given a save. With that one, so many are not yet durable.
-    pub(super) fn saving(&mut self, named: Vec<Unsent>, outstanding: u64) {
+    pub(crate) fn saving(&mut self, named: Vec<Unsent>, outstanding: u64) {
         self.saves.push_back(named);
         while self.saves.len() as u64 > outstanding {
             for durable in self.saves.pop_front().into_iter().flatten() {
@@ -29,7 +29,7 @@ impl Named {
     }
 
     /// The earlier ones of that write's generation.
-    pub(super) fn take_before(
+    pub(crate) fn take_before(
         &mut self,
         WriteNumber { generation, count }: WriteNumber,
     ) -> impl Iterator<Item = (WriteNumber, Digest)> {

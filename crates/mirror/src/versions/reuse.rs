@@ -15,9 +15,9 @@ use twinvol_history::{GenerationId, Tip, WriteNumber};
 use twinvol_memo::{Digest, Unsent};
 use twinvol_store::{Set, SetOp};
 
-use super::trails::{MAX_TRAILS, Trail};
-use crate::versions::notes::{self, TAKEN_BACK};
-use crate::versions::progress::blocks_of;
+use crate::log::blocks_of;
+use crate::log::{MAX_TRAILS, Trail};
+use crate::notes::{self, TAKEN_BACK};
 use crate::versions::state::Versions;
 use crate::versions::writing::Author;
 

@@ -1,7 +1,10 @@
 //! A generation's *trail*: a digest for each of its last writes, chained through all that came before.
 //!
 //! A machine that is restored with its memory goes on in the generation that it was in, and gives
-//! other writes the same numbers. Only their digests tell the two lives apart. `reuse` compares them.
+//! other writes the same numbers. Only their digests tell the two lives apart. `versions/reuse.rs` compares them.
+
+mod named;
+mod pins;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,10 +13,10 @@ use twinvol_history::{GenerationId, History, Tip, WriteNumber};
 use twinvol_memo::Digest;
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use super::named::Named;
-use super::pins::{MAX_REPEATED, Pins};
+use self::named::Named;
+use self::pins::{MAX_REPEATED, Pins};
 use crate::change::chained;
-use crate::versions::notes::{
+use crate::notes::{
     self, LINKED, MEMOS_HIGHEST_PINS, MEMOS_PINS, NUMBERED, PEERS_HIGHEST_PINS, PEERS_PINS, TRAILS,
 };
 
@@ -83,7 +86,7 @@ pub(crate) struct Trails {
     unsaved: BTreeMap<GenerationId, Vec<u8>>,
     for_memo: Pins,
     for_peer: Pins,
-    pub(super) named: Named,
+    pub(crate) named: Named,
     /// The peer may be told of any lone write, as soon as that is durable.
     pub(crate) is_linked: bool,
     /// Since the last flush, so the pins must go into this commit.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinvol_history::WriteNumber;
 use twinvol_store::{Record, Store};
 
-use super::notes::RECEIPTS;
+use crate::notes::RECEIPTS;
 
 /// Twice as many as the daemon admits requests.
 pub(crate) const MAX_RECEIPTS: usize = 1 << 14;
@@ -23,16 +23,16 @@ pub(crate) struct Receipt {
 }
 
 #[derive(Default)]
-pub(super) struct Receipts {
+pub(crate) struct Receipts {
     /// Oldest first, each with its write's [`Label::number`], or 0 if it is of an earlier session.
-    pub(super) needed: VecDeque<(u64, Receipt)>,
+    pub(crate) needed: VecDeque<(u64, Receipt)>,
     /// How many of the last the note lacks, and how many it has in all.
-    pub(super) unsaved: usize,
+    pub(crate) unsaved: usize,
     saved: usize,
 }
 
 impl Receipts {
-    pub(super) fn from_bytes(mut bytes: &[u8]) -> Option<Receipts> {
+    pub(crate) fn from_bytes(mut bytes: &[u8]) -> Option<Receipts> {
         let mut receipts = Receipts::default();
         while !bytes.is_empty() {
             let receipt;
@@ -43,14 +43,14 @@ impl Receipts {
         Some(receipts)
     }
 
-    pub(super) fn push(&mut self, number: u64, receipt: Receipt) {
+    pub(crate) fn push(&mut self, number: u64, receipt: Receipt) {
         if self.needed.len() == MAX_RECEIPTS {
             self.needed.pop_front();
         }
         self.needed.push_back((number, receipt));
     }
 
-    pub(super) fn flush(&mut self, store: &mut Store) {
+    pub(crate) fn flush(&mut self, store: &mut Store) {
         let unsaved = std::mem::take(&mut self.unsaved).min(self.needed.len());
         if unsaved == 0 {
             return;

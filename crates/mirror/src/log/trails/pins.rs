@@ -11,7 +11,7 @@ use twinvol_history::{GenerationId, History, WriteNumber};
 use twinvol_memo::Digest;
 use twinvol_store::{Contents, NoteKey, Record, Store};
 
-use crate::versions::notes;
+use crate::notes;
 
 /// Each hello names the last write of every trail again.
 pub(super) const MAX_REPEATED: usize = 74;

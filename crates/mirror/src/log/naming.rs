@@ -12,13 +12,13 @@ use twinvol_store::{Store, Ticket};
 use crate::api::SaveId;
 
 #[derive(Clone, Copy)]
-pub(super) enum Namer {
+pub(crate) enum Namer {
     Memo,
     Superblocks,
 }
 
 #[derive(Default)]
-pub(super) struct Naming {
+pub(crate) struct Naming {
     /// The last commit that somebody has asked about once it was written.
     asked: Cell<Ticket>,
     /// The last commit that each save under way names.
@@ -29,7 +29,7 @@ pub(super) struct Naming {
 
 impl Naming {
     /// If it is not, the end of the turn sees to it. So whoever waits cannot forget to ask for that.
-    pub(super) fn is_named(&self, store: &Store, commit: Ticket) -> bool {
+    pub(crate) fn is_named(&self, store: &Store, commit: Ticket) -> bool {
         if commit <= store.durable() {
             self.asked.set(commit.max(self.asked.get()));
         }
@@ -37,7 +37,7 @@ impl Naming {
     }
 
     /// Somebody waits for a commit that is written, and what `by` has under way will not name it.
-    pub(super) fn is_due(&self, store: &Store, by: Namer) -> bool {
+    pub(crate) fn is_due(&self, store: &Store, by: Namer) -> bool {
         let under_way = match by {
             Namer::Memo => self.saves.back().map(|it| it.1).unwrap_or_default(),
             Namer::Superblocks => store.to_settle(),
@@ -46,14 +46,14 @@ impl Naming {
     }
 
     /// A memo that hangs gathers saves without end, so the last stands for the others if it `is_late`.
-    pub(super) fn handed_over(&mut self, save: SaveId, names: Ticket, is_late: bool) {
+    pub(crate) fn handed_over(&mut self, save: SaveId, names: Ticket, is_late: bool) {
         if is_late {
             self.saves.clear();
         }
         self.saves.push_back((save, names));
     }
 
-    pub(super) fn saved(&mut self, save: SaveId) {
+    pub(crate) fn saved(&mut self, save: SaveId) {
         while let Some((_, commit)) = self.saves.pop_front_if(|it| it.0 <= save) {
             self.by_memo = commit;
         }

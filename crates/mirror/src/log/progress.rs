@@ -18,30 +18,30 @@ use twinvol_store::{BlockSet, VersionId};
 use crate::api::CopyId;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     /// The volume's writes.
-    pub(super) tip: Tip,
+    pub(crate) tip: Tip,
     /// Writes that both volumes were known to have.
-    pub(super) base: Tip,
+    pub(crate) base: Tip,
     /// After a promotion, `base` is a copy that the peer's volume may never have been.
-    pub(super) base_before_promotion: Option<Tip>,
+    pub(crate) base_before_promotion: Option<Tip>,
     /// Writes that the peer was known to have, or to know that it is missing.
-    pub(super) told: Tip,
+    pub(crate) told: Tip,
     /// Mirrored writes that the peer has not confirmed yet, oldest first.
-    pub(super) tail: VecDeque<Mirrored>,
+    pub(crate) tail: VecDeque<Mirrored>,
     /// The tails of earlier sessions, until it is known what became of them.
-    pub(super) doubt: Vec<Doubt>,
-    pub(super) replica: Option<Replica>,
+    pub(crate) doubt: Vec<Doubt>,
+    pub(crate) replica: Option<Replica>,
     /// The last write of each generation that is being written in. Steps name them by position.
-    pub(super) open: Vec<WriteNumber>,
+    pub(crate) open: Vec<WriteNumber>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Mirrored {
-    pub(super) write_number: WriteNumber,
-    pub(super) blocks: Range<u32>,
+pub(crate) struct Mirrored {
+    pub(crate) write_number: WriteNumber,
+    pub(crate) blocks: Range<u32>,
     /// It goes into the peer's volume, not only its replica.
-    pub(super) common: bool,
+    pub(crate) common: bool,
 }
 
 /// A mirrored write that was in flight when its session ended.
@@ -65,23 +65,23 @@ pub(crate) enum Finding {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Replica {
-    pub(super) version: VersionId,
-    pub(super) tip: Tip,
+pub(crate) struct Replica {
+    pub(crate) version: VersionId,
+    pub(crate) tip: Tip,
     /// The version from which its changed blocks count.
-    pub(super) base: Tip,
+    pub(crate) base: Tip,
     /// The peer's, as it last told us.
-    pub(super) doubt: Vec<Doubt>,
+    pub(crate) doubt: Vec<Doubt>,
     /// Its missing blocks were chosen without marks. Most are right already, so the resync compares
     /// hashes before it sends any.
-    pub(super) by_hash: bool,
+    pub(crate) by_hash: bool,
     /// Its name, should it be listed as a copy.
-    pub(super) id: CopyId,
-    pub(super) created_unix_seconds: u64,
+    pub(crate) id: CopyId,
+    pub(crate) created_unix_seconds: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Step {
+pub(crate) enum Step {
     /// The next write of an open generation, made alone.
     Alone(u8),
     /// One that goes into the volume, and waits for the peer.
@@ -94,14 +94,14 @@ pub(super) enum Step {
     Confirmed(usize),
 }
 
-pub(super) fn blocks_of<'a>(doubt: impl IntoIterator<Item = &'a Doubt>) -> BlockSet {
+pub(crate) fn blocks_of<'a>(doubt: impl IntoIterator<Item = &'a Doubt>) -> BlockSet {
     let mut blocks = BlockSet::new();
     doubt.into_iter().for_each(|write| blocks.insert_range(write.blocks.clone()));
     blocks
 }
 
 impl Progress {
-    pub(super) fn from_bytes(bytes: &[u8]) -> Option<Progress> {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Progress> {
         if bytes.is_empty() {
             return Some(Progress::default());
         }
@@ -114,7 +114,7 @@ impl Progress {
         Some(progress)
     }
 
-    pub(super) fn is_sound(&self, volume_blocks: u32) -> bool {
+    pub(crate) fn is_sound(&self, volume_blocks: u32) -> bool {
         let replica = self.replica.iter();
         let doubt = self.doubt.iter().chain(replica.clone().flat_map(|replica| &replica.doubt));
         let mut blocks = doubt.map(|it| &it.blocks).chain(self.tail.iter().map(|it| &it.blocks));
@@ -127,7 +127,7 @@ impl Progress {
     }
 
     /// `None` if the step does not fit the state.
-    pub(super) fn step(&mut self, step: &Step) -> Option<()> {
+    pub(crate) fn step(&mut self, step: &Step) -> Option<()> {
         match *step {
             Step::Alone(open) => {
                 let write_number = self.next_in(open)?;
@@ -165,31 +165,31 @@ impl Progress {
         Some(*last)
     }
 
-    pub(super) fn position_of(&self, generation: GenerationId) -> Option<u8> {
+    pub(crate) fn position_of(&self, generation: GenerationId) -> Option<u8> {
         self.open.iter().position(|open| open.generation == generation)?.try_into().ok()
     }
 
     /// After a cut or a start. No generation goes on, and the tail is in doubt.
-    pub(super) fn interrupt(&mut self) {
+    pub(crate) fn interrupt(&mut self) {
         self.open.clear();
         self.doubt_tail();
     }
 
-    pub(super) fn doubt_tail(&mut self) {
+    pub(crate) fn doubt_tail(&mut self) {
         self.doubt.extend(self.tail.drain(..).map(|Mirrored { write_number, blocks, common }| {
             Doubt { write_number, blocks, common, finding: Finding::None }
         }));
     }
 
     /// Both volumes have `common`, and all else that this one has is in the tail.
-    pub(super) fn rebase(&mut self, common: Tip) {
+    pub(crate) fn rebase(&mut self, common: Tip) {
         (self.base, self.told) = (common.clone(), common);
         self.base_before_promotion = None;
         self.doubt.clear();
         self.tail.iter_mut().for_each(|write| write.common = true);
     }
 
-    pub(super) fn shorten(&mut self, history: &History) {
+    pub(crate) fn shorten(&mut self, history: &History) {
         let replica = self.replica.iter_mut().map(|replica| &mut replica.tip);
         for tip in [&mut self.tip, &mut self.base, &mut self.told].into_iter().chain(replica) {
             *tip = history.shortened(tip);
