@@ -9,16 +9,17 @@ use std::collections::VecDeque;
 
 use twinvol_store::{Store, Ticket};
 
+use super::state::Log;
 use crate::api::SaveId;
 
 #[derive(Clone, Copy)]
-pub(crate) enum Namer {
+enum Namer {
     Memo,
     Superblocks,
 }
 
 #[derive(Default)]
-pub(crate) struct Naming {
+pub(super) struct Naming {
     /// The last commit that somebody has asked about once it was written.
     asked: Cell<Ticket>,
     /// The last commit that each save under way names.
@@ -29,7 +30,7 @@ pub(crate) struct Naming {
 
 impl Naming {
     /// If it is not, the end of the turn sees to it. So whoever waits cannot forget to ask for that.
-    pub(crate) fn is_named(&self, store: &Store, commit: Ticket) -> bool {
+    pub(super) fn is_named(&self, store: &Store, commit: Ticket) -> bool {
         if commit <= store.durable() {
             self.asked.set(commit.max(self.asked.get()));
         }
@@ -37,7 +38,7 @@ impl Naming {
     }
 
     /// Somebody waits for a commit that is written, and what `by` has under way will not name it.
-    pub(crate) fn is_due(&self, store: &Store, by: Namer) -> bool {
+    fn is_due(&self, store: &Store, by: Namer) -> bool {
         let under_way = match by {
             Namer::Memo => self.saves.back().map(|it| it.1).unwrap_or_default(),
             Namer::Superblocks => store.to_settle(),
@@ -46,16 +47,43 @@ impl Naming {
     }
 
     /// A memo that hangs gathers saves without end, so the last stands for the others if it `is_late`.
-    pub(crate) fn handed_over(&mut self, save: SaveId, names: Ticket, is_late: bool) {
+    pub(super) fn handed_over(&mut self, save: SaveId, names: Ticket, is_late: bool) {
         if is_late {
             self.saves.clear();
         }
         self.saves.push_back((save, names));
     }
 
-    pub(crate) fn saved(&mut self, save: SaveId) {
+    pub(super) fn saved(&mut self, save: SaveId) {
         while let Some((_, commit)) = self.saves.pop_front_if(|it| it.0 <= save) {
             self.by_memo = commit;
         }
+    }
+}
+
+impl Log {
+    /// Who must now name a commit that [`Self::is_durable`] has been asked about.
+    fn due_namer(&self) -> Option<Namer> {
+        let by = match (self.committed_note(), self.pending_note()) {
+            _ if self.memo_is_slow() => Namer::Superblocks,
+            (Some(_), _) => Namer::Memo,
+            // The first save follows that note by itself.
+            (None, Some(_)) => return None,
+            (None, None) => Namer::Superblocks,
+        };
+        self.naming.is_due(&self.store, by).then_some(by)
+    }
+
+    pub(super) fn have_commits_named(&mut self) {
+        match self.due_namer() {
+            Some(Namer::Memo) => _ = self.ask_for_save(),
+            Some(Namer::Superblocks) => self.store.settle(),
+            None => {}
+        }
+    }
+
+    /// Somebody has asked since the last turn.
+    pub(crate) fn has_commits_to_name(&self) -> bool {
+        self.due_namer().is_some()
     }
 }

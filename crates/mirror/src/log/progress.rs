@@ -189,7 +189,7 @@ impl Progress {
         self.tail.iter_mut().for_each(|write| write.common = true);
     }
 
-    pub(crate) fn shorten(&mut self, history: &History) {
+    pub(super) fn shorten(&mut self, history: &History) {
         let replica = self.replica.iter_mut().map(|replica| &mut replica.tip);
         for tip in [&mut self.tip, &mut self.base, &mut self.told].into_iter().chain(replica) {
             *tip = history.shortened(tip);

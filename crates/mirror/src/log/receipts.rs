@@ -25,9 +25,9 @@ pub(crate) struct Receipt {
 #[derive(Default)]
 pub(crate) struct Receipts {
     /// Oldest first, each with its write's [`Label::number`], or 0 if it is of an earlier session.
-    pub(crate) needed: VecDeque<(u64, Receipt)>,
+    needed: VecDeque<(u64, Receipt)>,
     /// How many of the last the note lacks, and how many it has in all.
-    pub(crate) unsaved: usize,
+    unsaved: usize,
     saved: usize,
 }
 
@@ -43,14 +43,28 @@ impl Receipts {
         Some(receipts)
     }
 
-    pub(crate) fn push(&mut self, number: u64, receipt: Receipt) {
+    pub(crate) fn all(&self) -> impl Iterator<Item = Receipt> {
+        self.needed.iter().map(|&(_, receipt)| receipt)
+    }
+
+    pub(super) fn keep(&mut self, receipt: Receipt, number: u64, oldest: u64) {
+        while self.needed.pop_front_if(|(number, _)| *number < oldest).is_some() {}
+        self.push(number, receipt);
+        self.unsaved += 1;
+    }
+
+    pub(super) fn expire(&mut self) {
+        self.needed.iter_mut().for_each(|(number, _)| *number = 0);
+    }
+
+    fn push(&mut self, number: u64, receipt: Receipt) {
         if self.needed.len() == MAX_RECEIPTS {
             self.needed.pop_front();
         }
         self.needed.push_back((number, receipt));
     }
 
-    pub(crate) fn flush(&mut self, store: &mut Store) {
+    pub(super) fn flush(&mut self, store: &mut Store) {
         let unsaved = std::mem::take(&mut self.unsaved).min(self.needed.len());
         if unsaved == 0 {
             return;

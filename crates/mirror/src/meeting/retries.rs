@@ -28,7 +28,7 @@ impl RetriesPart {
     pub(super) fn new(versions: &Versions) -> RetriesPart {
         RetriesPart {
             made_again: versions.ledger().made_again.map(|it| (it, versions.taken_back())),
-            receipts: versions.receipts().map(|it| (it.id, it.write_number)).collect(),
+            receipts: versions.log().receipts().map(|it| (it.id, it.write_number)).collect(),
             remade: Some(versions.remade()).filter(|it| !it.is_empty()),
         }
     }

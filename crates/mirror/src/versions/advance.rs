@@ -71,7 +71,7 @@ impl Versions {
 
     pub(crate) fn expire_advance(&mut self, link: Option<LinkId>) {
         let Some(it) = self.advance.as_mut().filter(|it| it.link != link) else { return };
-        self.store.hasten_deposits(it.version);
+        self.log.store_mut().hasten_deposits(it.version);
         if self.now >= *it.kept_until.get_or_insert(self.now + KEPT_UNLINKED) {
             self.drop_advance();
         }
@@ -87,7 +87,7 @@ impl Versions {
         self.end_drafting(scratch.0);
         self.space.frozen.remove(&scratch.0);
         self.assign(missing, Set::Missing(new.0));
-        self.store.log(Record::Combine { set: missing, op: SetOp::Subtract, with: arrived });
+        self.log.append(Record::Combine { set: missing, op: SetOp::Subtract, with: arrived });
         self.assign(Set::Unknown(scratch.0), missing);
         self.clear(arrived);
         self.discard(std::mem::replace(new, scratch));

@@ -70,7 +70,7 @@ impl Versions {
             return true;
         }
         // A full disk still takes records, or says soon that it does not.
-        if self.store.room(0) != Room::Later {
+        if self.log.store_mut().room(0) != Room::Later {
             self.stage_slice(place, most);
             self.goes_on.set(true);
         }
@@ -79,7 +79,8 @@ impl Versions {
 
     fn stage_slice(&mut self, place: usize, most: u64) {
         let it = self.comparisons.0[place].as_mut().expect("the caller saw it");
-        let marks = it.stages_marks.then(|| self.store.contents().set(Set::Changed(it.pair[1])));
+        let marks =
+            it.stages_marks.then(|| self.log.store().contents().set(Set::Changed(it.pair[1])));
         let sources = || marks.into_iter().chain([&it.differing]);
         let end_of_slice = |set: &BlockSet| {
             let mut rest = set.within(it.staged_to..self.volume_blocks);
@@ -112,7 +113,7 @@ impl Versions {
             true => SetOp::Assign,
             false => SetOp::Union,
         };
-        self.store.log(Record::Combine { set, op, with });
+        self.log.append(Record::Combine { set, op, with });
     }
 
     pub(super) fn forget_old_comparisons(&mut self) {

@@ -21,13 +21,13 @@ impl Versions {
 
     /// The hold as the peer is to keep it, with the run and the number of the memo that has it.
     pub(crate) fn deposit(&self, hold: &[u8]) -> Option<Vec<u8>> {
-        let run = (self.memo().run()?, self.saving.committed_note()?);
+        let run = (self.memo().run()?, self.log.committed_note()?);
         Some(if hold.is_empty() { Vec::new() } else { notes::encode(&(run, hold)).into() })
     }
 
     pub(crate) fn keep_peers_deposit(&mut self, deposit: Vec<u8>) {
         if !self.memo().disk_is_out() && self.peers_deposit() != deposit {
-            self.store.log(Record::Note { key: PEERS_HOLD, bytes: deposit.into() });
+            self.log.append(Record::Note { key: PEERS_HOLD, bytes: deposit.into() });
         }
     }
 

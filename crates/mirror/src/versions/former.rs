@@ -50,16 +50,16 @@ impl Versions {
 
     pub(super) fn keep_former(&mut self, listing: Listing, version: VersionId, part_of: CopyId) {
         let copy = self.new_entry(listing, Some(version));
-        notes::save(&mut self.store, copy_key(COPIES, copy.listing.id), &copy);
-        notes::save(&mut self.store, copy_key(PART_OF, copy.listing.id), &part_of);
+        notes::save(self.log.store_mut(), copy_key(COPIES, copy.listing.id), &copy);
+        notes::save(self.log.store_mut(), copy_key(PART_OF, copy.listing.id), &part_of);
         self.catalogue.formers.push(Former { copy, part_of });
     }
 
     fn take_formers(&mut self, is_meant: impl Fn(&Former) -> bool) -> Vec<Former> {
         let taken = Vec::from_iter(self.catalogue.formers.extract_if(.., |it| is_meant(it)));
         for Former { copy, .. } in &taken {
-            notes::remove(&mut self.store, copy_key(COPIES, copy.listing.id));
-            notes::remove(&mut self.store, copy_key(PART_OF, copy.listing.id));
+            notes::remove(self.log.store_mut(), copy_key(COPIES, copy.listing.id));
+            notes::remove(self.log.store_mut(), copy_key(PART_OF, copy.listing.id));
         }
         taken
     }

@@ -34,7 +34,7 @@ impl Versions {
             all.copies.entry(copy).and_modify(|it| *it = blocks.min(*it)).or_insert(blocks);
         }
         if all != self.sizes {
-            notes::save(&mut self.store, SIZES, &all);
+            notes::save(self.log.store_mut(), SIZES, &all);
             self.sizes = all;
         }
     }
@@ -68,7 +68,7 @@ impl Versions {
         }
         let copies = self.catalogue.copies().iter().map(|it| (fingerprint(&it.listing), old));
         self.learn_sizes(&Sizes { first_blocks: Some(old), copies: copies.collect() });
-        self.store.grow(blocks);
+        self.log.store_mut().grow(blocks);
         self.has_grown = true;
         self.volume_blocks = blocks;
         self.save_memo();

@@ -34,7 +34,7 @@ impl Versions {
     ) -> Imported {
         let copy = draft.and_then(|it| self.switch_to_draft(it, identity, in_use));
         if let Some((Some(_), tip)) = self.last_import().filter(|_| !in_use) {
-            notes::save(&mut self.store, IMPORT, &(None::<u64>, &tip));
+            notes::save(self.log.store_mut(), IMPORT, &(None::<u64>, &tip));
         }
         let (source, name) = (plain(&source), copy.map(|id| id.to_string()));
         self.audit(Act::Import { asker, source, bytes, in_use, changed_blocks, copy: name });
@@ -139,19 +139,19 @@ impl Versions {
         assert!(self.set(Set::Missing(draft)).is_empty(), "rule 3: a volume never has holes");
         self.interrupt();
         let keeps_old = !self.has_nothing_to_keep(identity);
-        let (mut old, new) = (self.leaving_volume(), self.store.branch(draft));
+        let (mut old, new) = (self.leaving_volume(), self.log.store_mut().branch(draft));
         // The marks go on from the same common version, as after any write that is made alone.
         self.mark_differences(old.version, draft);
         let with = Set::Changed(old.version);
         self.assign(Set::Changed(new), with);
-        self.store.log(Record::Combine { set: Set::Unsent, op: SetOp::Union, with });
+        self.log.append(Record::Combine { set: Set::Unsent, op: SetOp::Union, with });
         let tip = self.begin_with_one_write(self.next_parents(), Author::Alone);
         old.base = tip.clone();
         self.switch(new, tip.clone());
         self.decided = self.ticket();
         let generation = tip.newest().map(|id| id.to_string()).unwrap_or_default();
         self.notices.push(Notice::Switched { generation });
-        notes::save(&mut self.store, IMPORT, &(identity.filter(|_| in_use), &tip));
+        notes::save(self.log.store_mut(), IMPORT, &(identity.filter(|_| in_use), &tip));
         if keeps_old { Some(self.set_aside(old, &tip)) } else { self.leave(old, &tip) }
     }
 }

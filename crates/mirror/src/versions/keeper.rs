@@ -42,8 +42,8 @@ impl Keeper for Versions {
             empty: ledger.empty,
             was_restored: ledger.was_restored,
             level_unix_seconds: ledger.level_unix_seconds,
-            base: &self.progress.base,
-            told: &self.progress.told,
+            base: &self.log.progress().base,
+            told: &self.log.progress().told,
             seen_on_peer: self.seen_on_peer(),
             is_promoted: self.is_promoted(),
             made_again: ledger.made_again,
@@ -59,7 +59,7 @@ impl Keeper for Versions {
     }
 
     fn tip(&self) -> &Tip {
-        &self.progress.tip
+        &self.log.progress().tip
     }
 
     fn settled_writes(&self) -> Tip {
@@ -67,20 +67,24 @@ impl Keeper for Versions {
             |it: &WriteNumber| self.history.get(it.generation).is_some_and(|it| it.node.is_some());
         // Before the peer's switch, what it has confirmed is not yet in the base.
         let is_sure = |it: &WriteNumber| {
-            self.progress.doubt.iter().all(|write| write.write_number.generation != it.generation)
+            self.log
+                .progress()
+                .doubt
+                .iter()
+                .all(|write| write.write_number.generation != it.generation)
         };
-        let confirmed = self.progress.told.write_numbers().filter(is_sure);
+        let confirmed = self.log.progress().told.write_numbers().filter(is_sure);
         self.tip()
             .write_numbers()
             .filter(is_lone)
-            .chain(self.progress.base.write_numbers())
+            .chain(self.log.progress().base.write_numbers())
             .chain(confirmed)
             .collect()
     }
 
     fn blocks_beyond_base(&self) -> u64 {
-        let in_flight = self.progress.tail.iter().map(|it| &it.blocks);
-        let unmarked = in_flight.chain(self.progress.doubt.iter().map(|it| &it.blocks));
+        let in_flight = self.log.progress().tail.iter().map(|it| &it.blocks);
+        let unmarked = in_flight.chain(self.log.progress().doubt.iter().map(|it| &it.blocks));
         self.changed().len() + unmarked.map(|it| it.len() as u64).sum::<u64>()
     }
 
@@ -107,7 +111,7 @@ impl Keeper for Versions {
 
     fn missing_of_peers_writes(&self) -> u64 {
         // The replica also lacks the old data of what only this side wrote.
-        let marked = self.progress.replica.as_ref().filter(|it| !it.by_hash);
+        let marked = self.log.progress().replica.as_ref().filter(|it| !it.by_hash);
         let changed = marked.map(|it| self.set(Set::Changed(it.version)).len());
         self.missing_in_replica().min(changed.unwrap_or(u64::MAX))
     }
@@ -127,7 +131,7 @@ impl Keeper for Versions {
     }
 
     fn last_durable(&self) -> Commit {
-        Commit(self.store.durable().number())
+        Commit(self.log.store().durable().number())
     }
 
     fn save_memo(&mut self) {

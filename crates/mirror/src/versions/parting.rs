@@ -13,7 +13,9 @@ impl Versions {
 
     pub(crate) fn note_parting(&mut self, parting: Parting) {
         if !self.memo().disk_is_out() && parting != self.parting() {
-            self.store.log_lazily(Record::Note { key: PARTING, bytes: notes::encode(&parting) });
+            self.log
+                .store_mut()
+                .log_lazily(Record::Note { key: PARTING, bytes: notes::encode(&parting) });
         }
     }
 }

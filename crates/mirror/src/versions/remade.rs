@@ -22,12 +22,12 @@ impl Versions {
             self.forget_remade();
         }
         let bytes = notes::encode(&Receipt { id, write_number });
-        self.store.log(Record::Append { key: REMADE, bytes });
+        self.log.append(Record::Append { key: REMADE, bytes });
     }
 
     pub(super) fn forget_remade(&mut self) {
         if !self.contents().note(REMADE).is_empty() {
-            notes::remove(&mut self.store, REMADE);
+            notes::remove(self.log.store_mut(), REMADE);
         }
     }
 
@@ -35,9 +35,10 @@ impl Versions {
     pub(crate) fn remade(&self) -> Vec<u64> {
         let [has, is_common] = [self.tip(), self.base()].map(|tip| self.history.any_has([tip]));
         let noted = Receipts::from_bytes(self.contents().note(REMADE)).unwrap_or_default();
-        (noted.needed.into_iter())
-            .filter(|(_, it)| has(it.write_number) && !is_common(it.write_number))
-            .map(|(_, it)| it.id)
+        noted
+            .all()
+            .filter(|it| has(it.write_number) && !is_common(it.write_number))
+            .map(|it| it.id)
             .collect()
     }
 
@@ -47,7 +48,7 @@ impl Versions {
     /// Their blocks are no longer known, nor needed: the peer lacks the base, so no marks are used.
     pub(crate) fn doubt_remade_again(&mut self, ids: &[u64], peers_tip: &Tip) {
         // Each meeting must show it anew, since the peer may have lost its form meanwhile.
-        self.progress.doubt.retain(|write| !write.blocks.is_empty());
+        self.log.progress_mut().doubt.retain(|write| !write.blocks.is_empty());
         if ids.is_empty() || self.changed_covers(peers_tip) || !self.doubt().is_empty() {
             return;
         }
@@ -57,22 +58,22 @@ impl Versions {
                 let [is_common, peer_has] =
                     [self.base(), peers_tip].map(|it| self.history.any_has([it]));
                 let remade =
-                    self.receipts().filter(|it| ids.contains(&it.id)).map(|it| it.write_number);
+                    self.log.receipts().filter(|it| ids.contains(&it.id)).map(|it| it.write_number);
                 Vec::from_iter(remade.filter(|&it| is_common(it) && !peer_has(it)).map(
                     |write_number| Doubt { write_number, blocks: 0..0, common: true, finding },
                 ))
             };
         if self.first_beyond(self.tip(), peers_tip, doubt.iter()).is_none() {
-            self.progress.doubt = doubt;
+            self.log.progress_mut().doubt = doubt;
         }
     }
 
     /// This node is about to follow a volume that has these.
     pub(crate) fn hear_of_remade(&mut self, ids: &[u64]) {
         let (ids, key) = (BTreeSet::from_iter(ids), |it: WriteNumber| (it.generation, it.count));
-        let receipts = self.receipts().filter(|it| ids.contains(&it.id));
+        let receipts = self.log.receipts().filter(|it| ids.contains(&it.id));
         let remade = BTreeSet::from_iter(receipts.map(|it| key(it.write_number)));
-        for write in &mut self.progress.doubt {
+        for write in &mut self.log.progress_mut().doubt {
             if write.finding == Finding::InFlight && remade.contains(&key(write.write_number)) {
                 write.finding = Finding::Kept;
             }

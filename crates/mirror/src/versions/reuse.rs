@@ -1,13 +1,13 @@
 //! Write numbers that were used twice, by a machine that was restored with its memory.
 //!
 //! All else takes two equal write numbers for one write. So before a meeting concludes anything, the last
-//! writes that both nodes have by their numbers are compared by their [trails](super::trails). They are
+//! writes that both nodes have by their numbers are compared by their [trails](Trail). They are
 //! *disputed* if those differ, or if this disk has never sent them and no trail shows them to be the same.
 //! The node that numbered them then numbers them anew, and the pair is diverged.
 //!
 //! The memo keeps a digest with its watermark and with the peer's, so that the same holds for writes that have gone with a disk.
 //! A lone write that a memo names is missed, unless the disk that has its number *vouches* for it, by a
-//! trail or a [pin](super::pins). A mirrored one that its own disk cannot judge is a possible loss.
+//! trail or a pin. A mirrored one that its own disk cannot judge is a possible loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,22 +71,22 @@ fn is_on(it: &Unsent, trail: Option<&Trail>) -> Option<bool> {
 impl Versions {
     /// For the hello. Of mirrored writes, only those in doubt can be of a second life.
     pub(crate) fn trails_to_tell(&mut self) -> Vec<Trail> {
-        self.trails.is_linked = true;
+        self.log.trails_mut().is_linked = true;
         let last = |it: &Trail| WriteNumber { generation: it.generation, count: it.last() };
-        for write in Vec::from_iter(self.trails.newest_first().map(last)) {
-            self.trails.tell(write);
+        for write in Vec::from_iter(self.log.trails().newest_first().map(last)) {
+            self.log.trails_mut().tell(write);
         }
         let to_tell = |trail: &Trail| {
-            let doubt = self.progress.doubt.iter().map(|it| it.write_number);
+            let doubt = self.log.progress().doubt.iter().map(|it| it.write_number);
             let first =
                 doubt.filter(|it| it.generation == trail.generation).map(|it| it.count).min();
             trail.since(if trail.is_lone { 0 } else { first.map_or(u64::MAX, |it| it - 1) })
         };
-        self.trails.newest_first().take(MAX_TRAILS).map(to_tell).collect()
+        self.log.trails().newest_first().take(MAX_TRAILS).map(to_tell).collect()
     }
 
     pub(crate) fn stop_telling(&mut self) {
-        self.trails.is_linked = false;
+        self.log.trails_mut().is_linked = false;
     }
 
     /// For the hello.
@@ -118,7 +118,7 @@ impl Versions {
     /// Of a write that this disk has by its number. Only lone ones are sure to have pins, and a generation's first needs none.
     fn vouches(&self, write: WriteNumber, digest: Digest) -> Option<bool> {
         (self.is_lone(write) && write.count > 1)
-            .then(|| self.trails.vouches(self.contents(), write, digest))
+            .then(|| self.log.trails().vouches(self.contents(), write, digest))
     }
 
     /// The peer is asked about these at each meeting, before this disk can fetch anything under their numbers.
@@ -127,7 +127,7 @@ impl Versions {
             if let Some(digest) =
                 it.digest.filter(|_| self.history.get(it.write.generation).is_some())
             {
-                self.trails.pin_before_fetching(self.store.contents(), it.write, digest);
+                self.log.pin_before_fetching(it.write, digest);
             }
         }
     }
@@ -136,7 +136,7 @@ impl Versions {
     pub(crate) fn lone_trails_of_tip(&self) -> impl Iterator<Item = &Trail> {
         self.tip()
             .write_numbers()
-            .filter_map(|it| self.trails.get(it.generation))
+            .filter_map(|it| self.log.trails().get(it.generation))
             .filter(|it| it.is_lone)
     }
 
@@ -147,10 +147,10 @@ impl Versions {
     /// The peer's volume is being fetched, and has these writes.
     pub(crate) fn take_trail(&mut self, trail: Trail) {
         if !self.has_numbered(&self.ledger.identity.node, trail.generation) {
-            self.trails.insert(&mut self.store, &self.progress.tip, trail);
+            self.log.insert_trail(trail);
         } else if trail.is_lone && self.unsent_since().is_none_or(|it| trail.generation < it) {
             // This disk is new or old, and may one day be the only one to show which life they are of.
-            self.trails.take_back(&mut self.store, &self.progress.tip, trail);
+            self.log.take_trail_back(trail);
         }
     }
 
@@ -160,7 +160,7 @@ impl Versions {
             let goes_on = |known: &Trail| {
                 trail.last() > known.last() && trail.agrees(known, known.last()) != Some(false)
             };
-            if self.trails.get(trail.generation).is_none_or(goes_on) {
+            if self.log.trails().get(trail.generation).is_none_or(goes_on) {
                 self.take_trail(trail.clone());
             }
         }
@@ -171,7 +171,7 @@ impl Versions {
     /// Of those of `writes` that this node has made alone, for the peer.
     pub(crate) fn digests_to_tell(&mut self, writes: &Tip) -> Vec<Trail> {
         let digest = |write @ WriteNumber { generation, count }| {
-            let (digests, told) = ([self.trails.tell(write)?].into(), BTreeMap::new());
+            let (digests, told) = ([self.log.trails_mut().tell(write)?].into(), BTreeMap::new());
             Some(Trail { generation, is_lone: true, first: count, digests, told })
         };
         writes.write_numbers().filter_map(digest).collect()
@@ -205,7 +205,7 @@ impl Versions {
             has: self.all_writes(),
             disowns: Vec::new(),
             misses: self.memo().missed_writes(),
-            trails: self.trails.newest_first().cloned().collect(),
+            trails: self.log.trails().newest_first().cloned().collect(),
             unsent_since: self.unsent_since(),
         }
     }
@@ -282,18 +282,18 @@ impl Versions {
         self.memo_mut().forget_digests_of_volume();
 
         self.interrupt();
-        let doubt = blocks_of(&std::mem::take(&mut self.progress.doubt));
+        let doubt = blocks_of(&std::mem::take(&mut self.log.progress_mut().doubt));
         self.edit(Set::Changed(self.volume()), SetOp::Union, doubt);
         self.assign(Set::Unsent, Set::Changed(self.volume()));
         let tip = self.begin_with_one_write(parents.clone(), Author::Alone);
         if !marks_hold {
-            self.progress.base = tip.clone();
-            self.progress.base_before_promotion = Some(parents);
+            self.log.progress_mut().base = tip.clone();
+            self.log.progress_mut().base_before_promotion = Some(parents);
         }
-        self.progress.told = self.progress.base.clone();
-        self.trails.remove(&mut self.store, disputed.generation);
-        self.trails.unpin(&mut self.store, disputed.generation);
-        self.progress.tip = tip;
+        self.log.progress_mut().told = self.log.progress().base.clone();
+        self.log.remove_trail(disputed.generation);
+        self.log.unpin(disputed.generation);
+        self.log.progress_mut().tip = tip;
         // If the disk fails before this commit, those writes must be missed under their new name.
         let watermark = watermark.union(self.tip());
         self.memo_mut().set_watermark_on_peer(watermark);
@@ -318,7 +318,7 @@ impl Versions {
     fn with_digest(&self, write: WriteNumber) -> Unsent {
         Unsent {
             write,
-            digest: self.trails.digest(write),
+            digest: self.log.trails().digest(write),
             unix_seconds: self.ledger.last_own_write_unix_seconds,
         }
     }
@@ -337,7 +337,7 @@ impl Versions {
         let missed =
             self.memo().latest_watermark().union(&self.memo().missed_writes()).union(peer_misses);
         let is_here = |name: &WriteNumber| {
-            self.trails.newest_first().any(|trail| {
+            self.log.trails().newest_first().any(|trail| {
                 let it = self.with_digest(WriteNumber { generation: trail.generation, ..*name });
                 it.digest.is_some()
                     && it.renamed() == *name
@@ -366,7 +366,8 @@ impl Versions {
         peers_tip: &Tip,
     ) -> Option<GenerationId> {
         let (has, ids) = (self.history.any_has([peers_tip]), BTreeSet::from_iter(ids));
-        let mut receipts = self.receipts().filter(|it| it.write_number.generation == generation);
+        let mut receipts =
+            self.log.receipts().filter(|it| it.write_number.generation == generation);
         receipts.all(|it| has(it.write_number) || ids.contains(&it.id)).then_some(generation)
     }
 
@@ -390,12 +391,12 @@ impl Versions {
     /// The driver's copy is about to name these. If its disk is stuck, that is likeliest to keep one of
     /// the first, so later ones must not push those out.
     pub(crate) fn pin_for_memo(&mut self, named: &[Unsent]) {
-        self.trails.are_memos_pins_due |= self.durability().memo_is_late();
+        self.log.trails_mut().are_memos_pins_due |= self.durability().memo_is_late();
         if self.has_too_many_saves() {
             return;
         }
         for &Unsent { write, .. } in named {
-            if let Some(digest) = self.trails.digest(write) {
+            if let Some(digest) = self.log.trails().digest(write) {
                 self.keep_for_memo(write, digest);
             }
         }
@@ -406,7 +407,7 @@ impl Versions {
         self.pin_for_memo(&named);
         if !self.has_too_many_saves() {
             let outstanding = self.durability().outstanding_saves();
-            self.trails.named.saving(named, outstanding);
+            self.log.trails_mut().named.saving(named, outstanding);
         }
     }
 
@@ -416,8 +417,8 @@ impl Versions {
 
     fn keep_for_memo(&mut self, write: WriteNumber, digest: Digest) {
         match self.is_lone(write) {
-            true => self.trails.pin_for_memo(write, digest),
-            false => self.trails.named.add(write, digest),
+            true => self.log.trails_mut().pin_for_memo(write, digest),
+            false => self.log.trails_mut().named.add(write, digest),
         }
     }
 
@@ -434,11 +435,13 @@ impl Versions {
                 let verdict = self.vouches(write, digest).or((!it.is_sent()).then_some(false));
                 verdict.filter(|&agrees| agrees || !was_out)
             };
-            match is_on(it, self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
+            match is_on(it, self.log.trails().get(write.generation))
+                .or_else(|| is_due.then(by_pins)?)
+            {
                 Some(false) => self.memo_mut().miss(it),
                 // The memo's disk may go on failing.
                 Some(true) => self.keep_for_memo(write, digest),
-                None if is_due && !self.trails.vouches(self.contents(), write, digest) => {
+                None if is_due && !self.log.trails().vouches(self.contents(), write, digest) => {
                     self.memo_mut().may_miss(write, digest)
                 }
                 None => {}
@@ -449,7 +452,7 @@ impl Versions {
     /// The same for the peer's writes that a memo has only heard of. This disk may have fetched others.
     pub(crate) fn check_heard_against_disk(&mut self, heard: &[Unsent], was_out: bool) {
         for it in heard {
-            let agrees = is_on(it, self.trails.get(it.write.generation));
+            let agrees = is_on(it, self.log.trails().get(it.write.generation));
             let differs = agrees.or_else(|| self.vouches(it.write, it.digest?)) == Some(false);
             if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
                 match it.digest.filter(|_| was_out && agrees.is_none()) {

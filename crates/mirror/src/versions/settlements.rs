@@ -27,7 +27,7 @@ impl Versions {
             && self.settled(copy).is_none_or(|old| rank(&old.settlement) < rank(&settlement))
         {
             let (key, bytes) = (copy_key(SETTLEMENTS, copy), encode(&settlement).into());
-            self.store.log(Record::Note { key, bytes });
+            self.log.append(Record::Note { key, bytes });
             let Settlement { asker, evidence, .. } = settlement;
             self.audit(Act::Settle { asker, copy: copy.to_string(), evidence });
         }

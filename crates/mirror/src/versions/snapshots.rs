@@ -34,7 +34,7 @@ impl Versions {
     }
 
     fn change_snapshot(&mut self, id: CopyId, change: impl FnOnce(&mut Snapshot)) {
-        self.catalogue.snapshots.change(&mut self.store, id, change);
+        self.catalogue.snapshots.change(self.log.store_mut(), id, change);
     }
 
     fn record_snapshot(&mut self, id: CopyId, step: SnapshotStep, asker: Option<Asker>) {
@@ -86,7 +86,7 @@ impl Versions {
         if self.snapshots().knows(id) {
             return false;
         }
-        self.catalogue.snapshots.add(&mut self.store, Snapshot::new(listing));
+        self.catalogue.snapshots.add(self.log.store_mut(), Snapshot::new(listing));
         self.record_snapshot(id, SnapshotStep::Take, asker);
         if self.held_snapshots() > MAX_SNAPSHOTS_EVER / 2 {
             self.give_up_snapshot(id);
@@ -132,12 +132,12 @@ impl Versions {
     pub(crate) fn release_snapshot(&mut self, id: CopyId, asker: Option<Asker>) {
         self.remove_snapshot(id, SnapshotStep::Release, asker.clone());
         let released = [self.snapshots().released(), &[(id, asker)]].concat();
-        self.catalogue.snapshots.set_released(&mut self.store, released);
+        self.catalogue.snapshots.set_released(self.log.store_mut(), released);
     }
 
     fn remove_snapshot(&mut self, id: CopyId, step: SnapshotStep, asker: Option<Asker>) {
         self.record_snapshot(id, step, asker);
-        if let Some(version) = self.catalogue.snapshots.remove(&mut self.store, id) {
+        if let Some(version) = self.catalogue.snapshots.remove(self.log.store_mut(), id) {
             self.drop_after_fetching(version);
         }
     }
@@ -157,7 +157,7 @@ impl Versions {
         let ours = self.snapshots().released();
         if !newer.is_empty() || (!older.is_empty() && ours.len() < MAX_RELEASED_SNAPSHOTS) {
             let released = [&older, ours, &newer].concat();
-            self.catalogue.snapshots.set_released(&mut self.store, released);
+            self.catalogue.snapshots.set_released(self.log.store_mut(), released);
         }
     }
 
@@ -171,7 +171,7 @@ impl Versions {
         let lost = self.snapshots_where(|it| is_nowhere(it) && !it.is_given_up);
         for id in self.snapshots_where(is_nowhere) {
             lost.contains(&id).then(|| self.record_snapshot(id, SnapshotStep::Lose, None));
-            if let Some(version) = self.catalogue.snapshots.remove(&mut self.store, id) {
+            if let Some(version) = self.catalogue.snapshots.remove(self.log.store_mut(), id) {
                 self.drop_after_fetching(version);
             }
         }
@@ -195,14 +195,14 @@ impl Versions {
         let asked = ours.iter_mut().filter(|it| it.1.is_some());
         let heard = asked.filter(|ours| released.iter().any(|it| it.0 == ours.0));
         if heard.filter_map(|it| it.1.take()).count() > 0 {
-            self.catalogue.snapshots.set_released(&mut self.store, ours);
+            self.catalogue.snapshots.set_released(self.log.store_mut(), ours);
         }
     }
 
     pub(crate) fn branch_base(&mut self, id: CopyId) -> Option<Scratch> {
         let of_copy = || self.catalogue.get(id)?.flawless_version(self.contents());
         let version = self.whole_snapshot(id).or_else(of_copy)?;
-        Some(Scratch(self.store.branch(version)))
+        Some(Scratch(self.log.store_mut().branch(version)))
     }
 
     /// A snapshot that is being surveyed has what an older one has in these blocks.
@@ -231,7 +231,7 @@ impl Versions {
 
     /// Of an instant or a snapshot.
     pub(super) fn give_up_for_room(&mut self, version: VersionId) {
-        self.store.log(Record::Drop(version));
+        self.log.append(Record::Drop(version));
         for id in self.snapshots_where(|it| it.version() == Some(version)) {
             self.give_up_snapshot(id);
         }

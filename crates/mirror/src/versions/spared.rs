@@ -47,7 +47,7 @@ impl Versions {
         let new = blocks.without(&spared);
         if !new.is_empty() {
             let ranges = Vec::from_iter(coarse_union(&spared, &new).ranges());
-            notes::save(&mut self.store, SPARED, &ranges);
+            notes::save(self.log.store_mut(), SPARED, &ranges);
         }
     }
 
@@ -66,7 +66,7 @@ impl Versions {
     /// Due before any write is mirrored, since that one is newer than the discards.
     pub(crate) fn forget_spared(&mut self) {
         if !self.contents().note(SPARED).is_empty() {
-            notes::remove(&mut self.store, SPARED);
+            notes::remove(self.log.store_mut(), SPARED);
         }
     }
 

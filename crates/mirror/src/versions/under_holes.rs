@@ -83,9 +83,9 @@ impl Versions {
     /// The replica has an earlier write of the peer's in this block, and is about to get a hole there.
     pub(super) fn hold_under_hole(&mut self, replica: VersionId, block: u32) {
         let holder = self.under_holes.holder.take().map(|it| it.version);
-        let version = holder.unwrap_or_else(|| self.store.branch(replica));
+        let version = holder.unwrap_or_else(|| self.log.store_mut().branch(replica));
         if holder.is_none() {
-            notes::save(&mut self.store, HOLDER, &version);
+            notes::save(self.log.store_mut(), HOLDER, &version);
         }
         self.share(replica, version, (block..block + 1).into());
         self.edit(Set::Changed(version), SetOp::Union, (block..block + 1).into());
@@ -105,7 +105,7 @@ impl Versions {
             }
         }
         self.under_holes.holder = None;
-        notes::remove(&mut self.store, HOLDER);
+        notes::remove(self.log.store_mut(), HOLDER);
         // `empty` drops it, once the peer can read all of those blocks.
         if self.contents().has(version) {
             self.make_excerpt(
@@ -114,23 +114,24 @@ impl Versions {
                 self.ledger.peer.clone().unwrap_or_default(),
                 UNDER_HOLES,
             );
-            self.store.log(Record::Drop(version));
+            self.log.append(Record::Drop(version));
         }
     }
 
     /// This joins the first commit that has room.
     fn keep_under_last_commits(&mut self) {
         let count = self.under_holes.last_commits.len();
-        if count == 0 || self.store.room(count) != Room::Yes {
+        if count == 0 || self.log.store_mut().room(count) != Room::Yes {
             return;
         }
-        let (branch, mut blocks) = (self.store.branch(self.volume()), BlockSet::new());
+        let volume = self.volume();
+        let (branch, mut blocks) = (self.log.store_mut().branch(volume), BlockSet::new());
         for (block, data) in std::mem::take(&mut self.under_holes.last_commits) {
-            self.store.write_to_slot(branch, block, data, Mark::Fetched);
+            self.log.store_mut().write_to_slot(branch, block, data, Mark::Fetched);
             blocks.insert_range(block..block + 1);
         }
         self.copy_under_holes(branch, blocks);
-        self.store.log(Record::Drop(branch));
+        self.log.append(Record::Drop(branch));
     }
 
     fn copy_under_holes(&mut self, from: VersionId, blocks: BlockSet) {

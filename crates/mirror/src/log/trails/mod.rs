@@ -1,7 +1,7 @@
 //! A generation's *trail*: a digest for each of its last writes, chained through all that came before.
 //!
 //! A machine that is restored with its memory goes on in the generation that it was in, and gives
-//! other writes the same numbers. Only their digests tell the two lives apart. `versions/reuse.rs` compares them.
+//! other writes the same numbers. Only their digests tell the two lives apart. `reuse` compares them.
 
 mod named;
 mod pins;
@@ -105,7 +105,7 @@ fn numbered_key(generation: GenerationId) -> NoteKey {
 }
 
 impl Trails {
-    pub(crate) fn load(
+    pub(super) fn load(
         contents: &Contents,
         tip: &Tip,
         pins_in_list: usize,
@@ -180,7 +180,7 @@ impl Trails {
 
     /// The peer's trail of a lone generation of this node's, in which this disk will number no more writes.
     /// It is taken only if it is known to go on from those that this disk has numbered.
-    pub(crate) fn take_back(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
+    pub(super) fn take_back(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         let numbered = self.numbered(store.contents(), generation);
         if numbered > 0 {
@@ -205,7 +205,7 @@ impl Trails {
     }
 
     /// The memo names this write, and the disk may come to fetch it without its digest. So that cannot wait.
-    pub(crate) fn pin_before_fetching(
+    pub(super) fn pin_before_fetching(
         &mut self,
         contents: &Contents,
         write: WriteNumber,
@@ -226,7 +226,7 @@ impl Trails {
     }
 
     /// A change with that hash has just been numbered as `write`.
-    pub(crate) fn extend(
+    pub(super) fn extend(
         &mut self,
         store: &mut Store,
         tip: &Tip,
@@ -258,7 +258,7 @@ impl Trails {
     }
 
     /// `tip` is the volume's.
-    pub(crate) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
+    pub(super) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         self.unsaved.remove(&generation);
         self.are_memos_pins_due |= trail.is_lone && trail.first > 1;
@@ -290,7 +290,7 @@ impl Trails {
     }
 
     /// Its numbers have been given up, or the history has forgotten it.
-    pub(crate) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
+    pub(super) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
         self.for_memo.forget(store, generation);
         self.for_peer.forget(store, generation);
         let key = numbered_key(generation);
@@ -299,7 +299,7 @@ impl Trails {
         }
     }
 
-    pub(crate) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
+    pub(super) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
         self.unsaved.remove(&generation);
         self.all.remove(&generation);
         self.pin_what_has_left(generation);
@@ -317,7 +317,7 @@ impl Trails {
         }
     }
 
-    pub(crate) fn flush(&mut self, store: &mut Store, history: &History) {
+    pub(super) fn flush(&mut self, store: &mut Store, history: &History) {
         if !self.has_changed {
             return;
         }
