@@ -1,6 +1,6 @@
 # N310: A start refuses if two bad sectors lie where the next commit would go
 
-Status: open
+Status: fixed
 Found by: the simulations, on the [paged store](../paged-store.md). No release has it.
 
 ## How it shows
@@ -15,11 +15,11 @@ A zone of the log is used again with the sectors that went bad while it held dat
 
 `bad_sectors_where_the_next_commit_would_go`, and `read_errors_that_pass_never_make_a_start_drop_a_commit`. Seed 1446 failed just before the fix, and passed with it.
 
-## Why it is open again
+## Why it was open again in 0.3.0
 
 That fix lost data, as [K19](K19-an-unreadable-end-of-the-log-is-overwritten.md) and
 [T116](T116-a-blind-start-drops-commits.md) showed, so a node refuses again. T116 says what else was weighed.
-`a_node_starts_although_two_sectors_after_its_log_are_bad` is expected to fail. None of 16,000 random schedules
+`a_node_starts_although_two_sectors_after_its_log_are_bad` was expected to fail. None of 16,000 random schedules
 showed it, and seed 7800386 did. So did one of 22,500 later ones, 88300093 `--swarm`, and seed 461 `--restores` does in `make test`.
 
 ## A second attempt
@@ -37,3 +37,9 @@ Seeds 19000410000316 and 420001496 `--lasting` show this bug too.
 ## Cost
 
 Such a node has to be refilled, as for two bad blocks in any other frame.
+
+## The fix in 0.4.0
+
+Each save of the memo says where the last durable commit ends, and [nothing is said of a later one](../named-commits.md). So a start may
+write over an unreadable end beyond it. Its test and seed 461 pass. With real daemons, and two blocks of the log that gave EIO, 0.3.0 refused
+to start and this release started. A start still refuses if the memo is lost, late or trailing, or was saved by 0.3.0, and if over 16 blocks are unreadable.

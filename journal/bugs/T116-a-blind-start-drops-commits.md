@@ -1,6 +1,6 @@
 # T116: A start during read errors drops commits that no memo names
 
-Status: open in part
+Status: fixed
 Found by: fresh schedules with bad reads: seeds 17001203450435, 17001203450808 and 17001203451307, and with `--restores` 17001203460906 and 17001300002422. It has not been tried on real daemons.
 
 ## How it showed
@@ -29,11 +29,11 @@ although it held a snapshot, or a sale in the replica. That is now kept, unless 
 Seed 17000000002406 then kept a torn commit, since only the last of its twelve reads had counted, and that one had failed.
 Any wrong bytes count now (`wrong_bytes_show_a_torn_commit`).
 
-## What is left
+## What was left in 0.3.0
 
 A commit with an unreadable, unanswered write of the volume is still dropped whole. Keeping it was tried, and caused
 [T154](T154-a-kept-commit-costs-the-older-block.md). To keep all but that write, a start would have to put the older block into each
-version of that commit before it vouches for it. `a_snapshot_outlasts_an_unreadable_write_in_its_commit` is expected to fail.
+version of that commit before it vouches for it. `a_snapshot_outlasts_an_unreadable_write_in_its_commit` was expected to fail.
 It passed with [an attempt](N310-bad-sectors-under-the-next-commit.md#a-second-attempt) that was undone.
 
 ## What else was weighed
@@ -54,3 +54,8 @@ A story of 140 steps showed the ruined log with few seeds, and [T151](T151-a-dro
 
 [N310](N310-bad-sectors-under-the-next-commit.md) is back: two lasting bad sectors there stop the start, as in 0.1.0.
 So does a power loss that leaves both blocks of a head unreadable, unless the memo carries that commit.
+
+## The fix in 0.4.0
+
+A node now says nothing that relies on a commit until [the memo or the superblocks name it](../named-commits.md), and a start drops
+no commit that either names. `a_snapshot_outlasts_an_unreadable_write_in_its_commit` passes.

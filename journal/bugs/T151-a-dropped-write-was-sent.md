@@ -1,6 +1,6 @@
 # T151: A start drops an unreadable write that a resync had sent, and a false loss is reported
 
-Status: open
+Status: fixed
 Found by: one seed of the story of [T116](T116-a-blind-start-drops-commits.md), after that fix.
 
 ## How it shows
@@ -22,9 +22,17 @@ Sending such a write only once a later commit vouches for it passed the test, an
 
 ## Test
 
-`an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` is expected to fail. Since later changes to
+`an_unanswered_write_that_a_start_cannot_read_does_not_outdate_its_disk` was expected to fail. Since later changes to
 the meeting, the first fault that it shows is a needless partial copy on the peer.
 
 ## Cost
 
 None.
+
+## The fix in 0.4.0
+
+A write goes to a replica only once [a save of the memo names its commit](../named-commits.md). That costs it one more sync.
+
+The same false loss had a second way, which the first patch left: the message `Saved` told the peer of a lone write as soon as the data
+disk had it. It now goes with the write's reply, and the one at a session's start leaves out the writes that are still unanswered.
+`a_guest_hears_of_no_write_that_a_start_may_drop` and `a_peer_that_is_behind_hears_of_no_write_that_a_start_may_drop` failed before that.
