@@ -218,6 +218,7 @@ fn a_salvage_of_a_damaged_log_finishes_beside_further_starts() {
 #[test]
 fn a_salvage_of_a_file_that_is_cut_short_finishes_beside_further_starts() {
     let pair = depot().size_bytes(64 * MIB).start();
+    Record::written(&pair.a, 1000..3000);
     sweep(&pair.a);
     let record = Record::written(&pair.a, (0..1000).step_by(100));
     pair.a.stop();
