@@ -60,8 +60,8 @@ An export used to end by itself, and a connection need not. So an instant now gi
 | Remove `NAME@now` | Exact, but it stops every nightly `nbdcopy` |
 | A request may begin only where its connection has been | None of 40 torn. Without a break, 27 of 30 are whole, and nbdkit's `partition` filter is refused |
 
-The last was taken. It keeps one number for each connection, and removed 275 lines for 99. A request at offset 0 is answered before any later one, or a tool could have only that one left to repeat.
+The last was taken, and a second run of those tools gave the same counts. It keeps one number for each connection, and removed 275 lines for 99. A request at offset 0 is answered before any later one, or a tool could have only that one left to repeat.
 A snapshot's name can also come to mean another moment, so the store keeps the last 512 names, and one that is used again falls under the same rule. Its `uri` then goes by its id.
 
-A review found two gaps, which stay. A tool that reconnects before its first read is answered may keep the old connection's map. If all its data then lies in one run from the start, and it asks for no further map,
-it misses what was written into the hole after that. To the node it is a new reader of the volume's start. And the names are those of the node that takes the snapshot, so a new disk, or one that has run only 0.3.0, knows of none.
+A review found two gaps. One stays: a tool that reconnects before its first read is answered may keep the old connection's map. If all its data then lies in one run from the start, and it asks for no further map,
+it misses what was written into the hole after that. To the node it is a new reader of the volume's start. The other was that only the node which took a snapshot was asked about its name, though a new disk or 0.3.0 knows of none. The serving node now looks at its own names too.

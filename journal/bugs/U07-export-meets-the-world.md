@@ -6,7 +6,7 @@ Found by: tests with stock tools, and a trial as an operator.
 ## On exFAT and sshfs, `--overwrite` threw the finished backup away
 
 It compared inode numbers, which these file systems make up anew once the kernel has dropped an inode. The export now holds the old file with `O_PATH`, which
-keeps the inode, and which no server hears of. It compares the length too. Only exFAT was tried.
+keeps the inode, and which no server hears of. It compares the length too. sshfs was tried once, outside the tests.
 Test: `a_backup_is_replaced_where_inodes_are_numbered_afresh`.
 
 ## A salvage gave way to a daemon that could not start
