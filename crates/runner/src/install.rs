@@ -130,11 +130,10 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
 /// Protects what an earlier release has set up. Fails if `set` would not take that any more.
 pub(crate) fn review(settings: &Settings) -> Result<()> {
     let Plan { mount: point, units, .. } = &settings.plan;
+    let protected = bare::protect(point, true).and_then(|()| bare::check_empty(point));
     let guarded = members::check_kinds(units)
         .and_then(|()| if units::guard(&settings.name, units)? { units::reload() } else { Ok(()) });
-    bare::protect(point, true)?;
-    bare::check_empty(point)?;
-    guarded?;
+    protected.and(guarded)?;
     settings.address().map_or(Ok(()), Address::check_label)?;
     check_overlap(settings, &settings.others())?;
     if let Some(unit) = settings.family()?.members.iter().find(|it| !units.contains(it)) {

@@ -29,7 +29,7 @@ enum Role {
     Minor,
     /// If it ends, the whole service is restarted.
     Vital,
-    /// The operator has asked for it, so systemd may not skip it either.
+    /// The operator has asked for it, so systemd may not skip it either, unless it is a one-off job.
     Named,
 }
 
@@ -42,7 +42,8 @@ enum Verdict {
 }
 
 fn judge(unit: &Properties, role: Role) -> Verdict {
-    let is_task = unit.get("Type") == "oneshot" && unit.get("RemainAfterExit") != "yes";
+    let is_oneshot = unit.get("Type") == "oneshot";
+    let is_task = is_oneshot && unit.get("RemainAfterExit") != "yes";
     let has_succeeded = unit.get("Result") == "success";
     let is_skipped = unit.get("Result") == "exec-condition"
         || (unit.get("ConditionResult") == "no" && unit.get("ConditionTimestampMonotonic") != "0");
@@ -50,8 +51,8 @@ fn judge(unit: &Properties, role: Role) -> Verdict {
         "active" | "reloading" | "refreshing" if unit.get("FreezerState") != "frozen" => {
             Verdict::Well
         }
-        "inactive" if is_skipped && role != Role::Named => Verdict::Well,
-        "inactive" if !is_skipped && (is_task || role == Role::Shared) => Verdict::Well,
+        "inactive" if is_skipped && (is_oneshot || role != Role::Named) => Verdict::Well,
+        "inactive" if is_task || role == Role::Shared => Verdict::Well,
         "activating" | "deactivating" if is_task && has_succeeded => Verdict::Well,
         // It has done its work, and is run again and again.
         _ if unit.get("SubState").starts_with("auto-restart") && has_succeeded => Verdict::Well,
@@ -138,8 +139,9 @@ impl Watch {
         self.complaint = None;
         self.restarts.series.retain(|id, _| units.iter().any(|(unit, _)| unit.id() == id));
         for &(unit, role) in units {
-            // A shared task, such as a wait for the network, has had its effect or never will.
-            if role == Role::Shared && unit.get("Type") == "oneshot" {
+            let is_oneshot = unit.get("Type") == "oneshot";
+            // Such as a wait for the network. It has had its effect, or never will.
+            if role == Role::Shared && is_oneshot {
                 continue;
             }
             let (id, verdict) = (unit.id(), judge(unit, role));
@@ -156,7 +158,9 @@ impl Watch {
             if since < now {
                 self.complaint.get_or_insert_with(|| complaint(unit));
             }
-            if verdict == Verdict::Ended && unit.get("ActiveState") == "failed" && may_revive {
+            let has_failed = verdict == Verdict::Ended && unit.get("ActiveState") == "failed";
+            // A job that has failed half way may not be safe to repeat.
+            if has_failed && !is_oneshot && may_revive {
                 remedies.start.push(id.to_owned());
                 self.revived_at = Some(now);
             }
@@ -304,14 +308,12 @@ mod tests {
 
     #[test]
     fn a_skipped_unit_is_a_failure_only_if_the_operator_has_named_it() {
-        for why in [
-            "ConditionResult=no ConditionTimestampMonotonic=7",
-            "ConditionResult=no ConditionTimestampMonotonic=7 Type=oneshot",
-            "Result=exec-condition",
-        ] {
+        for why in ["ConditionResult=no ConditionTimestampMonotonic=7", "Result=exec-condition"] {
             let state = format!("ActiveState=inactive {why}");
             assert_eq!(after(60, &state, Role::Vital).unwrap().0, None, "{why}");
             assert!(after(0, &state, Role::Named).is_err(), "{why}");
+            let first_time_only = format!("{state} Type=oneshot RemainAfterExit=yes");
+            assert_eq!(after(60, &first_time_only, Role::Named).unwrap().0, None, "{why}");
         }
         let never_tried = "ActiveState=inactive ConditionResult=no ConditionTimestampMonotonic=0";
         assert!(after(0, never_tried, Role::Vital).is_err());
@@ -323,6 +325,8 @@ mod tests {
             let (lapse, remedies) = after(60, "ActiveState=failed Result=signal", role).unwrap();
             assert!(lapse.is_some() && remedies.start == ["till.service"], "{role:?}");
         }
+        let (lapse, remedies) = after(60, "ActiveState=failed Type=oneshot", Role::Minor).unwrap();
+        assert!(lapse.is_some() && remedies.start.is_empty());
         let stopped = |role| after(60, "ActiveState=inactive", role).unwrap();
         assert_eq!(stopped(Role::Shared), (None, Remedies::default()));
         assert!(stopped(Role::Minor).0.is_some());

@@ -30,7 +30,7 @@ pub(crate) enum Job {
     ClearUp(Box<Settings>),
 }
 
-/// What the two threads share.
+/// What the threads share.
 pub(crate) struct Board {
     /// For the next start.
     pub(crate) settings: Settings,
@@ -39,6 +39,8 @@ pub(crate) struct Board {
     pub(crate) jobs: u32,
     pub(crate) trouble: Option<String>,
     pub(crate) lapse: Option<String>,
+    /// What the last review of the settings has found.
+    pub(crate) hazard: Option<String>,
     pub(crate) is_leaving: bool,
     /// The last job is a stop that calls off any earlier job.
     pub(crate) is_halting: bool,
