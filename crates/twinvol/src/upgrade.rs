@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use twinvol_admin::control::client::Connection;
-use twinvol_admin::report::Report;
+use twinvol_admin::report::{Report, growth};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::settings::{NbdAddress, Settings};
 use twinvol_mirror::{Access, ClientInfo};
@@ -11,10 +11,11 @@ use twinvol_mirror::{Access, ClientInfo};
 type Release = (u32, u32);
 
 const OLDEST_PEER: Release = (0, 3);
-/// It brought tickets, and closed the loopback port.
+/// It brought tickets, closed the loopback port, and keeps the copies on a full disk.
 const WITH_TICKETS: Release = (0, 4);
 const TICKET_STEP: &str = "Stop it before the restart, and start it afterwards with the export that \
                            `twinvol hold --ticket` prints.";
+const FULL_DISK: &str = "A full disk will no longer give up any part of a copy";
 
 pub(super) fn check(directory: &Directory) -> Result<()> {
     let settings = directory.settings()?;
@@ -24,6 +25,17 @@ pub(super) fn check(directory: &Directory) -> Result<()> {
     if report.is_none_or(|it| is_before(&it.version, WITH_TICKETS)) {
         obstacles.extend(writers_without_tickets(&settings, report));
         obstacles.extend(other_users(&settings));
+        obstacles
+            .extend(report.and_then(growth::warning).map(|it| format!("{FULL_DISK}, and {it}.")));
+        // With no copy, such a disk sells as it did.
+        let (volume, reserve) =
+            (report.map(|it| it.status.size_bytes), settings.reserve.unwrap_or_default());
+        let sizes = volume.zip(report.and_then(|it| it.space));
+        if let Some(it) =
+            sizes.and_then(|(volume, it)| growth::small_disk(volume, it.disk_bytes, reserve))
+        {
+            say!("{FULL_DISK}, and {it}.");
+        }
     }
     for obstacle in &obstacles {
         say!("{obstacle}");
