@@ -67,6 +67,9 @@ Now `two_full_disks_both_keep_the_whole_copy`, `two_full_disks_have_a_way_out`, 
 | The drill's check 50 | Stricter: both nodes must have all of the copy, and before either disk has room again |
 | The oracle | Stricter: a full disk excuses no hole in a copy, and no write that has left a replica |
 
+Two new tests were mended after they failed with the short patience. `two_full_disks_have_a_way_out` now sells again after the power loss, since a node
+that has found room at its start is not full, and needs the link for a `release`. `the_older_sale_outlasts_another_power_loss` looked before the node's first turn.
+
 ## With former replicas (U5)
 
 | Test | Change |
