@@ -22,7 +22,7 @@ From reading the core:
 
 - Fences go by the process id, so a forked worker may get back in.
 - Five random walks read old values again, perhaps after a disk was swapped in a divergence. Their logs are gone, and it was not reproduced:
-  not in WALKN swaps in the simulator (`no_old_value_is_read_after_a_disk_was_swapped`), nor in 102 on real daemons.
+  not in 400 swaps in the simulator (`no_old_value_is_read_after_a_disk_was_swapped`), nor in 102 on real daemons.
   The likely cause is the walks' own model. The new disk gets the *other* node's volume, and its own node's sales are then only in a copy, or in a reported loss (G11).
 - From 512 copies of writes in flight on, a switch makes an ordinary copy in place of one. The oracle calls that needless.
 - In one run on a full XFS that never became level, `empty` was refused too.

@@ -4,7 +4,7 @@
 //! These go by the report alone, and that of release 0.3.0 will do.
 
 use twinvol_host::directory::settings::Reserve;
-use twinvol_host::units::{self, block_bytes, size, span};
+use twinvol_host::units::{block_bytes, size, span};
 use twinvol_mirror::State;
 
 use super::Report;
@@ -78,12 +78,12 @@ fn of_divergence(report: &Report) -> Option<Growth> {
     let (used, changed) =
         (status.used_bytes.saturating_sub(pinned), block_bytes(status.changed_blocks));
     let shared = used.saturating_sub(changed).saturating_add(block_bytes(status.missing_blocks));
-    let since = |first| units::unix_time().as_secs().saturating_sub(first);
     Some(Growth {
         subject: "this disk keeps both nodes' versions, which take".into(),
         advice,
         bytes_to_come: shared.min(status.size_bytes.saturating_mul(2).saturating_sub(used)),
-        so_far: status.first_change_unix_seconds.map(|first| (changed, since(first))),
+        // After a promotion, its changed blocks say nothing of how fast it was written.
+        so_far: None,
     })
 }
 
