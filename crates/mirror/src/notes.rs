@@ -30,6 +30,8 @@ pub(super) const PEERS_HOLD: NoteKey = NoteKey(0, 12);
 pub(super) const PARTING: NoteKey = NoteKey(0, 16);
 /// The holes that discards have spared since the last meeting.
 pub(super) const SPARED: NoteKey = NoteKey(0, 19);
+/// See `for_peer.rs`.
+pub(super) const FOR_PEER: NoteKey = NoteKey(0, 45);
 /// The last import: its image's identity if that was in use, and the volume that it made.
 pub(super) const IMPORT: NoteKey = NoteKey(0, 40);
 /// For the commits that the memo carries. It never leaves this disk.

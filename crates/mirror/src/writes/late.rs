@@ -127,8 +127,13 @@ impl Late {
         self.for_peer.union_with(&BlockSet::from(blocks).without(changed));
     }
 
-    /// `for_peer` is not saved, but the history shows if all the changed blocks belong in it.
+    pub(super) fn save(&self, versions: &mut Versions) {
+        versions.note_written_for_peer(&self.for_peer);
+    }
+
+    /// Only part of `for_peer` is saved, but the history shows if all the changed blocks belong in it.
     pub(super) fn recall(&mut self, versions: &Versions) {
+        self.for_peer.union_with(&versions.written_for_peer());
         let peer = versions.ledger().peer.as_ref();
         if peer.is_some_and(|it| versions.history().only_wrote(it, versions.tip(), versions.base()))
         {
