@@ -1,6 +1,6 @@
 # N133: A guest's late write is refused in its own blocks if its host has written others
 
-Status: open
+Status: fixed
 Found by: a review of what [N108](N108-the-only-writer-is-overtaken.md) had left.
 
 ## How it showed
@@ -13,7 +13,7 @@ After a restart or a switch, only the history says whose the changed blocks are,
 
 ## Fix
 
-None.
+A note keeps up to 64 ranges of the blocks that only the peer's clients have written (`versions/for_peer.rs`). Release 0.3.0 would leave that note as it is, so it names the volume's newest generations, and counts only while there is no other. Demanding the very same list failed, since a start shortens the tip.
 
 ## What else was tried
 
@@ -21,8 +21,8 @@ Dates by the two clocks worked, but were unsafe ([N201](N201-a-stalled-disk-fail
 
 ## Test
 
-`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted` is expected to fail. Two tests beside it demanded EIO where the host's write was the older. They now make that write during the pause.
+`a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted`, and `a_restarted_host_knows_which_of_its_guests_blocks` for the opposite, which catches the planted bug `guests-blocks-stay-its-own`. Two tests beside it demanded EIO where the host's write was the older. They now make that write during the pause.
 
 ## Cost
 
-None.
+A note of up to 700 bytes in each commit that changes those ranges. Beyond them, or after a switch, such a write can still fail without need.

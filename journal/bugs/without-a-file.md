@@ -10,7 +10,7 @@ These K bugs have no file:
 | K31 | no bug; see [K28](K28-needless-alarms-after-restores.md) |
 | K36 | open; a fix would be a feature |
 | K50, K51 | open; they are missed times and sizes, and there was no time for them |
-| K54, K55 | open, with expected failures; there was no time for them |
+| K54, K55 | open, with expected failures. Of K55, plain NBD on loopback is now closed to other users, and the audit log is left |
 | K56 to K59 | fixed in the documents |
 
 Some K bugs are filed under another number:
@@ -25,5 +25,5 @@ Some K bugs are filed under another number:
 | K42 | [H13](H13-memory-pressure.md) | open in part |
 | K43 | [N234](N234-the-only-writer-leaves-as-its-disk-fails.md) | open |
 | K44 | [N201](N201-a-stalled-disk-fails-a-newer-write.md) | open in part |
-| K45 | [N133](N133-a-guests-late-write-beside-its-hosts.md) | open |
+| K45 | [N133](N133-a-guests-late-write-beside-its-hosts.md) | fixed |
 | K46 | [N139](N139-a-tcp-client-can-be-asked-only-four-times.md) | open in part |
