@@ -157,6 +157,30 @@ fn rotten_blocks_on_the_source_hold_up_nothing_else() {
     only_these_are_lost(&pair, record, &lost);
 }
 
+/// K17.
+#[test]
+fn the_older_data_of_a_rotten_block_is_a_copy_that_says_what_it_is() {
+    let pair = depot().cuttable().config(NO_SCRUB).start();
+    let mut record = Record::written(&pair.a, 0..8);
+    let older = record.content(5);
+    pair.separate();
+    record.write(&pair.a, 0..8);
+    rot(&pair.a, &record, 5);
+    pair.link().heal();
+    twinvol_rig::wait_until("both nodes have the copy", || {
+        pair.nodes().iter().all(|node| node.status()["copies"][0]["complete"] == true)
+    });
+    for node in pair.nodes() {
+        let status = node.status();
+        let copy = &status["copies"][0];
+        assert!(copy["under_holes"] == true && copy["in_flight"] == false, "{copy}");
+        assert!(open_copy(node, copy).read(5 * BLOCK, 4096).unwrap() == older);
+        assert_mentions(&node.run("copies", &[]).ok(), "the older data of 1 block");
+        assert_mentions(&node.run("health", &[]).stdout, copy_id(copy));
+        node.run("promote", &[copy_id(copy), "--yes"]).refused();
+    }
+}
+
 #[test]
 fn an_unreadable_sector_on_the_source_does_not_take_its_neighbours_with_it() {
     wait_for_turn();
