@@ -42,7 +42,8 @@ Now `two_full_disks_both_keep_the_whole_copy`, `two_full_disks_have_a_way_out`, 
 
 **What becomes of a shrunk copy.** That code stays, for copies that 0.3.0 has shrunk, but the simulator can no longer make one.
 `copies_that_release_0_3_0_has_shrunk` starts from that release's own files. It checks that they grow back, share their blocks and pass `verify`.
-**It is weaker:** nothing now checks a crash while they grow back, the loss of the other disk meanwhile, the refused leave, the counts or the advice.
+`a_shrunk_copy_counts_as_on_one_disk` adds the count, the advice and a crash, and `what_a_shrunk_copy_still_lacks` the loss of the other disk.
+**It is weaker:** nothing now checks the refused leave, a promotion of such a copy, rot on its keeper, or this node's answer to a peer of 0.3.0 that is shrinking its own.
 
 - `the_node_that_has_kept_those_surroundings_gets_no_leave_to_give_up_its_disk`
 - `what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_again`
@@ -65,7 +66,7 @@ Now `two_full_disks_both_keep_the_whole_copy`, `two_full_disks_have_a_way_out`, 
 | `a_block_outlasts_rot_after_a_full_disk_has_given_it_up`, `a_copy_outlasts_a_full_disk_and_a_dead_one` | They were expected to fail, and pass. The first is now `a_block_outlasts_rot_beside_a_full_disk` |
 | `without_the_link_the_replica_stays` | It no longer looks for a notice that does not exist |
 | The drill's check 50 | Stricter: both nodes must have all of the copy, and before either disk has room again |
-| The oracle | Stricter: a full disk excuses no hole in a copy, and no write that has left a replica |
+| The oracle | Stricter: a full disk excuses no hole in a copy, in a read or in `verify`, and no write that has left a replica |
 
 Two new tests were mended after they failed with the short patience. `two_full_disks_have_a_way_out` now sells again after the power loss, since a node
 that has found room at its start is not full, and needs the link for a `release`. `the_older_sale_outlasts_another_power_loss` looked before the node's first turn.
