@@ -1,6 +1,6 @@
 # K9: An unreleased copy fills the disk, and stops sales in a cut
 
-Status: a limit of room
+Status: [a limit of room](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: a review of 0.2.0's own records. It is what is left of [S9](S09-a-waiting-copy-fills-the-disk.md).
 
 ## How it showed
@@ -28,7 +28,7 @@ One design was not built. Under the third rule no node has a stored right to giv
 
 ## Test
 
-`a_waiting_copy_stops_no_sale_in_a_cut` is expected to fail.
+`a_waiting_copy_stops_no_sale_in_a_cut` was expected to fail.
 
 ## Cost
 

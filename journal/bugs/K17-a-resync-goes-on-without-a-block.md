@@ -1,6 +1,6 @@
 # K17: A resync goes on without a block that was unreadable for 20 s
 
-Status: fixed
+Status: fixed; the EIO is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: a review of the known limits.
 
 ## How it showed

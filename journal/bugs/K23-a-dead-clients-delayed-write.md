@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: fixed
+Status: fixed; on a shared volume it is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: a review of the known limits.
 
 ## How it showed

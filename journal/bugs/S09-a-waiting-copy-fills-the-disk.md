@@ -1,6 +1,6 @@
 # S9: A copy that waits for the auditor fills both disks
 
-Status: open in part
+Status: fixed in part; the rest is [a limit of room](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: an operator's trial, with disks half as large again as the volume.
 
 ## How it showed

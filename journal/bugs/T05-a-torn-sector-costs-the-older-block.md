@@ -1,6 +1,6 @@
 # T5: A sector that a power loss tears costs the older block under it
 
-Status: fixed
+Status: fixed; with a lost memo, the EIO is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: an independent test of the store.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Bugs of 0.2.0 without a file of their own
 
-The states are those of release 0.3.0.
+The states are those of release 0.3.0. K24, K27, K38, K43, K44 and K54 have since been [checked, and are limits](../limits-checked.md).
 
 These K bugs have no file:
 

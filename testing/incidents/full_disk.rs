@@ -533,33 +533,47 @@ fn a_store_on_btrfs_has_no_reserve_after_a_snapshot_until_it_is_copied() {
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
 
-/// Open bug N70: the node has yet to copy what it shares.
+/// Whether or not they fail, every sale is there once the disk has room again.
+fn overwrite_the_first_mebibyte(pair: &Pair, disk: &Mount, record: &Record) {
+    let (mut client, ones) = (pair.a.client(), vec![1; 1 << 20]);
+    let refused = (0..40).find_map(|turn| Some((turn, client.write(0, &ones).err()?)));
+    disk.make_room();
+    wait_until("it reads again", || client.read(0, 4096).is_ok());
+    record.part(256..5000).assert_on(&pair.a);
+    let may_be_older = matches!(refused, Some((0, _)));
+    for (block, data) in (0..).zip(client.read(0, 1 << 20).unwrap().chunks(4096)) {
+        assert!(data == [1; 4096] || (may_be_older && data == record.content(block)), "{block}");
+    }
+    assert!(refused.is_none(), "an overwrite fails: {:?}", refused.and_then(|it| it.1.errno()));
+}
+
+/// N70: the node has yet to copy what it shares.
 #[test]
-#[should_panic = "Failed(28)"]
+#[should_panic = "an overwrite fails: Some(28)"]
 fn a_shared_store_on_xfs_takes_overwrites_if_the_disk_fills_before_it_is_copied() {
     wait_for_turn();
     let disk = Mount::small_xfs(320 * MIB);
-    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    let mut record = Record::default();
+    let pair = alone_on(&disk, |pair| record.write(&pair.a, 0..5000));
     assert!(pair.a.pause());
     back_up_by_sharing(&disk);
     disk.fill_by_writing();
     pair.a.resume();
-    let mut client = pair.a.client();
-    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+    overwrite_the_first_mebibyte(&pair, &disk, &record);
 }
 
-/// Open bug N70: btrfs cannot give a file its own copy of what a snapshot shares.
+/// N70: btrfs cannot give a file its own copy of what a snapshot shares.
 #[test]
-#[should_panic = "Failed(28)"]
+#[should_panic = "an overwrite fails: Some(28)"]
 fn a_store_in_a_btrfs_snapshot_takes_overwrites_on_a_full_disk() {
     wait_for_turn();
     let disk = Mount::small_btrfs(400 * MIB);
-    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    let mut record = Record::default();
+    let pair = alone_on(&disk, |pair| record.write(&pair.a, 0..5000));
     let (root, snapshot) = (disk.join(""), disk.join("snapshot"));
     tool("btrfs", &["subvolume", "snapshot", "-r", text(&root), text(&snapshot)]);
     disk.fill_by_writing();
-    let mut client = pair.a.client();
-    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+    overwrite_the_first_mebibyte(&pair, &disk, &record);
 }
 
 #[test]

@@ -330,16 +330,19 @@ fn stopped_as_by_0_2_0(disk: &Mount) -> (Pair, Record) {
     (pair, record)
 }
 
-/// Open bug K30.
+/// K30.
 #[test]
 #[should_panic = "files are copies"]
 fn without_birth_times_a_chmod_before_the_upgrade_is_no_restore() {
     wait_for_turn();
     let disk = Mount::without_birth_times();
-    let (pair, _) = stopped_as_by_0_2_0(&disk);
+    let (pair, record) = stopped_as_by_0_2_0(&disk);
     std::thread::sleep(A_WHILE);
     twinvol_rig::run(pair.b.command("chmod").args(["-R", "u+r"]).arg(disk.join("data"))).ok();
-    pair.b.run("export", &[text(&pair.scratch().join("image"))]).ok();
+    let export = pair.b.run("export", &[text(&pair.scratch().join("image")), "--cold"]);
+    pair.start();
+    pair.assert_level(&record);
+    export.ok();
 }
 
 /// T143.

@@ -22,14 +22,16 @@ fn read(path: &Path) -> Story {
 }
 
 #[test]
-fn the_known_issues_name_every_story_that_still_fails() {
-    let issues = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/known-issues.md");
-    let (issues, mut paths) = (std::fs::read_to_string(issues).unwrap(), stories());
+fn the_known_issues_or_the_limits_name_every_story_that_still_fails() {
+    let docs = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs");
+    let pages = ["known-issues.md", "guarantees.md"];
+    let issues = pages.map(|it| std::fs::read_to_string(docs.join(it)).unwrap()).concat();
+    let mut paths = stories();
     paths.retain(|path| {
         let name = format!("`{}`", path.file_stem().unwrap().display());
         !read(path).known.is_empty() && !issues.contains(&name)
     });
-    assert!(paths.is_empty(), "docs/known-issues.md lacks {paths:#?}");
+    assert!(paths.is_empty(), "{pages:?} lack {paths:#?}");
 }
 
 #[test]
@@ -42,8 +44,12 @@ fn no_story_fails_unless_it_is_listed_with_that_failure() {
             let before = report.failures.len();
             report.failures.retain(|(_, it)| it.kind != *kind);
             // A rare one can miss all of its first seeds after any change of timing.
-            let shows_it =
-                |seed| judge(|| story.play(seed, false)).1.iter().any(|it| it.kind == *kind);
+            let shows_it = |seed| {
+                let (end, failures) = judge(|| story.play(seed, false));
+                let are_known = failures.iter().all(|it| story.known.contains(&it.kind));
+                assert!(end.is_some() && are_known, "{path}, seed {seed}: {failures:?}");
+                failures.iter().any(|it| it.kind == *kind)
+            };
             match before - report.failures.len() {
                 0 if (story.seed..).take(512).any(shows_it) => {}
                 0 => complaints += &format!("{path} no longer shows the known `{kind}`\n"),

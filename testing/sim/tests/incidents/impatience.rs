@@ -540,8 +540,11 @@ fn a_write_that_is_made_again_leaves_no_copy_after_a_divergence() {
 fn remade_write_leaves_no_copy(then: impl FnOnce(&mut Pair)) {
     let mut pair = selling_with(Setup::new(14, Layout::dense(32)), B);
     pair.block_towards(B, true);
-    pair.write(B, 1);
+    let sale = pair.write(B, 1);
     then(&mut pair);
     pair.heal_until(State::Connected);
-    assert!(pair.node(A).unwrap().doubt_copies().is_empty(), "it keeps a needless copy");
+    let has_copy = !pair.node(A).unwrap().doubt_copies().is_empty();
+    pair.settle();
+    assert_eq!(Side::BOTH.map(|side| pair.read(side, 1)), [sale; 2]);
+    assert!(!has_copy, "it keeps a needless copy");
 }

@@ -367,20 +367,32 @@ fn sales_go_on_past_the_limits_on_such_copies_and_health_warns_well_before() {
 
 /// K26.
 #[test]
-#[should_panic(expected = "still waiting, at [Some(Diverged), Some(Diverged)]")]
+#[should_panic = "the pair diverges"]
 fn one_writer_does_not_diverge_however_many_such_copies_there_are() {
     let mut setup = Setup::new(13, Layout::dense(32));
     setup.config.doubt_copies = 16;
     let mut pair = filled_with(setup);
-    for _ in 0..=20 {
+    let has_diverged = (0..=20).any(|_| {
         crash_with_a_write_only_here(&mut pair, A, 1);
-        pair.write(B, 31);
+        let on_b = pair.write(B, 31);
         pair.limit_resync(Some(0));
-        pair.heal_until(State::Resyncing);
-        pair.write(A, 1);
+        pair.heal_link();
+        pair.until(|world| world.both_are(State::Resyncing) || world.both_are(State::Diverged));
+        let is_diverged = pair.both_are(State::Diverged);
+        let on_a = pair.write(A, 1);
         pair.limit_resync(None);
+        if is_diverged {
+            let oldest = doubt_copies(&pair, A)[0];
+            pair.command(A, Command::Release(oldest)).unwrap();
+            pair.settle();
+        }
         pair.heal_until(State::Connected);
-    }
+        for (side, (block, sale)) in [A, B].into_iter().zip([(31, on_b), (1, on_a)]) {
+            assert!(crate::is_kept(&mut pair, side, block, sale));
+        }
+        is_diverged
+    });
+    assert!(!has_diverged, "the pair diverges");
 }
 
 /// The write reaches the leader, and the answer is cut off. So its own node makes it again.

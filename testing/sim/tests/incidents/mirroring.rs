@@ -220,19 +220,25 @@ fn a_node_that_says_connected_has_every_acknowledged_write() {
 
 /// N201.
 #[test]
-#[should_panic = "Overtaken"]
+#[should_panic = "the newer write fails: [Overtaken"]
 fn a_write_that_follows_the_peers_lone_one_outlasts_a_stall_in_the_meeting() {
+    let mut errors = Vec::new();
     for steps in 0..20 {
         let mut pair = Pair::level(7);
         pair.split_writing(A, &[5], &[]);
+        let lone = pair.read(A, 5);
         pair.heal_until_dialled();
         (0..steps).for_each(|_| _ = pair.step(millis(100_000)));
         Side::BOTH.into_iter().for_each(|side| pair.hang_disk(side, true));
         let write = pair.begin_write(B, 5);
         pair.run_for(millis(500));
         Side::BOTH.into_iter().for_each(|side| pair.hang_disk(side, false));
-        pair.wait_for(write).unwrap();
+        let error = pair.wait_for(write).err();
+        pair.settle();
+        assert!(error.is_none() || [A, B].map(|side| pair.read(side, 5)) == [lone; 2]);
+        errors.extend(error);
     }
+    assert!(errors.is_empty(), "the newer write fails: {errors:?}");
 }
 
 #[test]

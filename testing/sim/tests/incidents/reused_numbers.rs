@@ -606,12 +606,20 @@ fn a_backup_from_a_long_cut_needs_no_operator() {
     let backup = pair.back_up(B);
     write_on_and_on(&mut pair);
     pair.heal_until(State::Connected);
+    let sales = crate::volume(&mut pair, A);
     pair.set_memo_goes_too(false);
     pair.restore(&backup);
     pair.start(B);
     pair.run_for(millis(5000));
-    assert_ne!(pair.status(B).state, State::Diverged, "the backup waits for a resolve");
-    pair.heal_until(State::Connected);
+    let waits = pair.status(B).state == State::Diverged;
+    if waits {
+        assert_eq!(pair.try_read(B, Export::Volume, 20), Err(RequestError::Unavailable));
+        assert_eq!(crate::volume(&mut pair, A), sales);
+        pair.resolve(A, false).unwrap();
+    }
+    pair.heal_and_settle();
+    assert_eq!(crate::volume(&mut pair, B), sales);
+    assert!(!waits, "the backup waits for a resolve");
 }
 
 /// Its replies went out without the memo, which is no sign of another life.
