@@ -43,18 +43,11 @@ fn become_the_only_writer(pair: &Pair, till: &mut Client) {
     pair.wait_for("connected");
 }
 
-/// On a busy machine the pair may part just before the fault. Then both nodes write alone, which
-/// proves nothing, and `play` returns false.
-fn until_played(times: u64, mut play: impl FnMut(u64) -> bool) {
-    let played = (0..times + 4).filter(|&turn| play(turn)).take(times.try_into().unwrap()).count();
-    assert_eq!(played as u64, times, "the pair diverged five times");
-}
-
 /// T3, G38.
 #[test]
 fn a_write_that_sat_through_a_short_pause_does_not_land_on_a_newer_one() {
-    let mut pair = impatient_depot().start();
-    until_played(20, |turn| {
+    let pair = impatient_depot().start();
+    for turn in 0..20 {
         let (mut a, mut b, at) = (pair.a.client(), pair.b.client(), (256 + turn) * BLOCK);
         become_the_only_writer(&pair, &mut a);
         sell(&mut a);
@@ -66,22 +59,18 @@ fn a_write_that_sat_through_a_short_pause_does_not_land_on_a_newer_one() {
         assert_eq!(text_at(&mut a, at), "newer");
         pair.b.resume();
         let answer = b.halves().1.receive();
-        if pair.settle() == "diverged" {
-            pair = impatient_depot().start();
-            return false;
-        }
+        assert_eq!(pair.settle(), "connected", "the older got {answer:?}");
         for node in pair.nodes() {
             assert_eq!(text_at(&mut node.client(), at), "newer", "the older got {answer:?}");
         }
-        true
-    });
+    }
 }
 
 /// T3, G38.
 #[test]
 fn a_write_that_a_hung_memo_held_up_does_not_land_on_a_newer_one() {
     wait_for_turn();
-    until_played(10, |_| {
+    for _ in 0..10 {
         let mut disk = FaultyDisk::new();
         let pair = impatient_depot().dir(Side::B, disk.join("node")).init();
         put_data_in(&pair.b, &pair.scratch().join("data"));
@@ -103,12 +92,9 @@ fn a_write_that_a_hung_memo_held_up_does_not_land_on_a_newer_one() {
         let answer = b.halves().1.receive();
         let was_held_up = acknowledged.elapsed() > Duration::from_millis(50);
         drop(hang);
-        if pair.settle() == "diverged" {
-            return false;
-        }
+        assert_eq!(pair.settle(), "connected", "the older got {answer:?}");
         assert!(text_at(&mut a, MIB) == "newer" || !was_held_up, "the older got {answer:?}");
-        true
-    });
+    }
 }
 
 /// Two states of a page with a counter, whose checksums are equal.

@@ -249,7 +249,8 @@ fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_cli
     client.write(0, &vec![2; 32 << 20]).unwrap();
     let faults = stat_field(&process, MINOR_FAULTS).unwrap() - before;
     // Touching a page while the kernel moves it counts as a fault too, but takes no memory.
-    let were_moves = faults <= moved_pages() - moved && resident_kib(&process) <= resident;
+    // Those are single pages. Many would be memory that was taken and given back.
+    let were_moves = faults <= 8.min(moved_pages() - moved) && resident_kib(&process) <= resident;
     assert!(faults == 0 || were_moves, "the daemon faulted in {faults} new pages");
 
     client.disconnect().unwrap();

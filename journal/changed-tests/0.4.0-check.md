@@ -1,0 +1,40 @@
+# The review of 0.4.0's changed tests
+
+A reviewer who had written none of them read every change to a test, a story, a planted bug, the oracle, the drills' checkers and the promises, from release 0.3.0 to 878eb85b.
+
+## Weaker, and mended
+
+| Change | What was weaker | Now |
+|---|---|---|
+| The two incidents of T3 | A try that diverged was played again, four times at most, and checked nothing. A late write that lands alone diverges the pair too. The scripts had needed one run with no such try | No try is played again, and a divergence fails |
+| The memory test | A busy machine moves thousands of pages, so any memory that was given back within the write passed | At most eight faults pass for moves. It is still weaker than none, by 32 KiB |
+| `hostile_and_slow_connections` | After one failure beside 17 others it ran alone | It runs beside five, as in 0.3.0. That its daemon stood still was not traced |
+| `holes_that_last_are_read_ever_more_seldom` | Its workload was changed so that it passed. With the old one the disk gets 9,534 failed reads in ten minutes, against a limit of 24. They are the sweep's, which has always tried four times a second on a disk that reads nothing, and now has a copy to move | A second test has the old workload and limit, with a readable log. The sweep's pace is unchanged |
+| The service's judge | "Stops, though it has sold more" was waived after any four starts in a run, even sound ones | It is waived after three failures that one daemon has seen, as in the rule |
+| `a_second_nbd_client_with_the_holders_command_line` | The newcomer that comes first after a crash was no longer tried. It gets in, as G27 allows | `an_nbd_client_is_fenced_if_a_newcomer_is_quicker` shows that the old client is then fenced |
+| G64 | It gained an exception, for a write that waits through thousands of generations (U20) | The promise is as it was, and the guarantees list that EIO as a limit |
+
+## Weaker, and left
+
+- **Shrunk copies.** The code stays, and [four of its cases](0.4.0-full-disks.md) have no test. Only 0.3.0 can make such a copy.
+- **A reader of `NAME@now` that goes back to offset 0** gets a new moment. That is the rule, and a stated limit.
+- **Most incidents run in memory,** where a kill seldom finds a sync under way. Eleven modules and the simulator still have that.
+- **`export`'s refusal of a daemon of 0.1.0** has no test.
+
+## Sound
+
+| Change | Verdict |
+|---|---|
+| The pool, from 192 to 226 MiB | The system was changed, and no limit of a test or promise. The manual has the new size. It is a margin, and no proof |
+| 34 tests and three planted bugs of giving up, G50, G17, the drill's check 50 | The behaviour is gone by [the rule](../a-full-disk-keeps-its-copies.md). The oracle and the drill are stricter |
+| Former replicas and copies under holes in the oracle | Each audit of a disk still demands every write. A copy under a hole needs some damage in the run, which is loose, but can hide only a needless copy |
+| `two_full_disks_have_a_way_out` sells again after the power loss | A new test, and G17 promises a `release` in a cut only to a node that is full. The oracle still holds it to the earlier sales |
+| T5's and K29's expected failures | They demanded what two like runs rule out. `allow_possible_loss` is called by no schedule, and excuses no certain loss |
+| The memo's twins | The same damage, to both copies, has the same outcome |
+| Tickets, `--cold`, U6, loopback, 0.2.0's refusal; G28, G38, G51, O3, O23, O31, O32, O34, V1, X11, X27 | Each follows its rule. What replaces a removed test tries the same intruder |
+| Extras in place of ranges of seeds | Each test and each line of `make sim` has the seeds and the extras that it had. N310's exception is gone |
+| The prototype's changed seed, and its three failing tests | All four are as in 0.3.0 |
+| The other four scripts of `open-bugs`, and its stories | As strict or stricter |
+| Mended planted bugs | Each plants the same fault. They were read, and not run |
+
+These unit tests changed without a record, and rightly: `a_refusal_counts_only_if_every_address_refuses` went with the trust in a refused connection, and two of `process.rs` lost the session and the control group.
