@@ -9,7 +9,7 @@
 //!   made, and such a sync may have dropped any write that no earlier sync covered.
 //! - Two syncs of `blocks` may run together, never more. Neither succeeds if a write that it covers
 //!   was dropped, unless the store was told of a failed sync first. The same goes for up to
-//!   [`LOG_WRITERS`] syncs and durable writes of `log`.
+//!   [`LOG_WRITERS`] syncs and durable writes of each of [`File::LOGS`].
 //!
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.
@@ -32,12 +32,19 @@ pub enum File {
     Map,
     /// The slots that `blocks` cannot hold, since a file on ext4 ends short of 16 TiB.
     MoreBlocks,
+    /// From format 8 on, each of these three is the same as its main file. Until then, they are empty.
+    CheckpointATwin,
+    CheckpointBTwin,
+    MapTwin,
+    /// A third superblock, and the records of the log's last commits.
+    LogTwin,
 }
 
 impl File {
     /// Those of formats 4 to 6.
     pub const RESIDENT: [File; 3] = [File::Blocks, File::CheckpointA, File::CheckpointB];
-    pub const ALL: [File; 6] = [
+    /// Those of format 7.
+    pub const MAIN: [File; 6] = [
         File::Blocks,
         File::CheckpointA,
         File::CheckpointB,
@@ -45,6 +52,24 @@ impl File {
         File::Map,
         File::MoreBlocks,
     ];
+    /// Commits are written to these, several at a time.
+    pub const LOGS: [File; 2] = [File::Log, File::LogTwin];
+    pub const TWINS: [File; 4] =
+        [File::CheckpointATwin, File::CheckpointBTwin, File::MapTwin, File::LogTwin];
+    pub const ALL: [File; 10] = {
+        let ([a, b, c, d, e, f], [g, h, i, j]) = (File::MAIN, File::TWINS);
+        [a, b, c, d, e, f, g, h, i, j]
+    };
+
+    /// The file that has each of this one's blocks again, at the same offset.
+    pub(crate) fn twin(self) -> Option<File> {
+        match self {
+            File::CheckpointA => Some(File::CheckpointATwin),
+            File::CheckpointB => Some(File::CheckpointBTwin),
+            File::Map => Some(File::MapTwin),
+            _ => None,
+        }
+    }
 
     pub fn name(self) -> &'static str {
         match self {
@@ -54,6 +79,10 @@ impl File {
             File::Log => "log",
             File::Map => "map",
             File::MoreBlocks => "more-blocks",
+            File::CheckpointATwin => "checkpoint-a-twin",
+            File::CheckpointBTwin => "checkpoint-b-twin",
+            File::MapTwin => "map-twin",
+            File::LogTwin => "log-twin",
         }
     }
 }
@@ -76,6 +105,22 @@ pub enum Op {
     /// Punches a hole in a file, whose length stays. The range holds nothing that is needed. A
     /// driver that cannot do it says [`DiskError::NoSpace`].
     Punch { file: File, offset: u64, bytes: u64 },
+}
+
+impl Op {
+    /// The same operation on its file's twin.
+    pub(crate) fn for_twin(&self) -> Option<Op> {
+        let mut op = self.clone();
+        let (Op::Read { file, .. }
+        | Op::Write { file, .. }
+        | Op::WriteDurably { file, .. }
+        | Op::Sync { file }
+        | Op::Reserve { file, .. }
+        | Op::Refill { file, .. }
+        | Op::Punch { file, .. }) = &mut op;
+        *file = file.twin()?;
+        Some(op)
+    }
 }
 
 /// Names an outstanding [`Op`].

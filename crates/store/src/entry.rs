@@ -34,9 +34,11 @@ impl Address {
     }
 }
 
-/// A disk that can read neither of these reads nothing for now.
+/// A disk that can read none of the superblocks reads nothing for now.
 pub(crate) const SUPERBLOCKS: [Address; 2] =
     [Address { file: File::Blocks, block: 0 }, Address { file: File::Blocks, block: 1 }];
+/// From format 8 on.
+pub(crate) const TWIN_SUPERBLOCK: Address = Address { file: File::LogTwin, block: 0 };
 
 pub(crate) const SLOT_FILES: [File; 2] = [File::Blocks, File::MoreBlocks];
 
@@ -105,7 +107,7 @@ pub enum Place {
 
 /// Some of each file's units: slots, zones, cells, or the blocks of a checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Units([BlockSet; File::ALL.len()]);
+pub(crate) struct Units([BlockSet; File::MAIN.len()]);
 
 impl Units {
     pub(crate) fn of(file: File, units: BlockSet) -> Units {

@@ -15,6 +15,7 @@ use super::entry::{Address, narrow};
 use super::io::retries::may_pass;
 use super::io::{Io, RETRY_AFTER, Reader, Writer, write_durably};
 use super::tuning::Paging;
+use super::twinning::Twins;
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BLOCK_BYTES, BlockSet, Set, VersionId, format};
 
@@ -27,8 +28,8 @@ enum Task {
     Written(Lot, bool),
     /// With the time since which that has been in vain.
     Reading(Lot, Option<Duration>),
-    /// So many blocks are being rewritten.
-    Mending(usize),
+    /// So many blocks are being rewritten, and so many of those were damaged.
+    Mending(usize, u64),
 }
 
 struct Loaded {
@@ -40,6 +41,8 @@ struct Loaded {
 #[derive(Default)]
 pub(crate) struct Parking {
     pub(crate) to_park: BTreeSet<VersionId>,
+    /// They are read and mended until their twins are the same.
+    pub(crate) to_twin: Vec<Lot>,
     task: Option<Task>,
     next_write: Duration,
     wanted: RefCell<Vec<Lot>>,
@@ -50,9 +53,12 @@ pub(crate) struct Parking {
     scrub: (usize, Option<Duration>),
 }
 
-fn addresses(lot: Lot, contents: &Contents) -> impl Iterator<Item = Address> {
+/// With those of its twin.
+fn addresses(lot: Lot, contents: &Contents) -> Vec<Address> {
     let first = lot.cell * contents.geometry().cell_blocks;
-    (first..first + lot.length).map(|block| Address { file: File::Map, block })
+    contents.with_twins(
+        (first..first + lot.length).map(|block| Address { file: File::Map, block }).collect(),
+    )
 }
 
 /// From the front of a set, as much as takes no more than so many bytes.
@@ -121,15 +127,17 @@ impl Parking {
             !goes
         });
         self.wanted.get_mut().retain(|&it| contents.parked.has(it));
+        self.to_twin.retain(|&it| contents.parked.has(it));
         if self.is_idle()
             && let Some(lot) = self
                 .wanted
                 .get_mut()
                 .first()
                 .copied()
+                .or(self.to_twin.last().copied().filter(|_| now >= self.next_write))
                 .or_else(|| self.next_scrub(now, lap, contents))
         {
-            io.gather(Reader::Lot, addresses(lot, contents).collect());
+            io.gather(Reader::Lot, addresses(lot, contents));
             self.task = Some(Task::Reading(lot, None));
         }
     }
@@ -168,7 +176,7 @@ impl Parking {
         let (body, until) = fitting(contents.set(Set::Changed(version)), bytes);
         let (frame, _) = format::frame_with_parity(seed, &(version, until), &body);
         let lot = Lot { version, until, cell, length: narrow(frame.len() / BLOCK_BYTES), seed };
-        let first = addresses(lot, contents).next().expect("no frame is empty");
+        let first = addresses(lot, contents)[0];
         io.submit(Writer::Lot, write_durably(first, vec![frame]));
         self.task = Some(Task::Parking(lot));
     }
@@ -178,10 +186,12 @@ impl Parking {
         if !had_room {
             self.next_write = now + 4 * RETRY_AFTER;
         }
-        let is_mend = matches!(self.task, Some(Task::Mending(_)));
+        let is_mend = matches!(self.task, Some(Task::Mending(_, 1..)));
         self.task = match self.task {
             Some(Task::Parking(lot)) => Some(Task::Written(lot, had_room)),
-            Some(Task::Mending(left)) => (left > 1).then(|| Task::Mending(left - 1)),
+            Some(Task::Mending(left, damaged)) => {
+                (left > 1).then(|| Task::Mending(left - 1, damaged.saturating_sub(1)))
+            }
             _ => unreachable!("no other task writes"),
         };
         (is_mend && had_room).into()
@@ -207,24 +217,39 @@ impl Parking {
             unreachable!("no other task reads")
         };
         let block = |it: &Outcome| it.clone().unwrap_or(Bytes::from_static(&[0xee; BLOCK_BYTES]));
-        let bytes = Vec::from_iter(found.iter().map(block)).concat();
+        let copies = found.chunks(lot.length as usize);
+        let copies = Vec::from_iter(copies.map(|it| Vec::from_iter(it.iter().map(block)).concat()));
         let decode = |frame: &[u8]| {
             let (name, body, _) = format::unframe::<(VersionId, u32)>(lot.seed, frame)?;
             postcard::from_bytes::<BlockSet>(body).ok().filter(|_| name == (lot.version, lot.until))
         };
-        let mended = || {
-            let frame = format::mend(&bytes, |it| decode(it).is_some())?;
-            Some((decode(&frame)?, format::flaws(&bytes, &frame)))
+        let flaws_beside = |frame: &[u8]| {
+            let each = copies.iter().zip([File::Map, File::MapTwin]).flat_map(|(bytes, file)| {
+                let first = lot.cell * contents.geometry().cell_blocks;
+                let address = move |at| Address { file, block: first + narrow(at / BLOCK_BYTES) };
+                format::flaws(bytes, frame).into_iter().map(move |(at, it)| (address(at), it))
+            });
+            Vec::from_iter(each)
         };
-        let intact = decode(&bytes).map(|it| (it, format::flaws(&bytes, &bytes)));
-        let (intact, since) = (intact.or_else(mended), since.unwrap_or(now));
-        if intact.is_none() && self.wanted.get_mut().contains(&lot) && may_pass(now, since, found) {
-            io.gather_later(now, Reader::Lot, addresses(lot, contents).collect());
+        let intact = copies.iter().find_map(|bytes| {
+            let mended = || {
+                let frame = format::mend(bytes, |it| decode(it).is_some())?;
+                Some((decode(&frame)?, flaws_beside(&frame)))
+            };
+            decode(bytes).map(|it| (it, flaws_beside(bytes))).or_else(mended)
+        });
+        let since = since.unwrap_or(now);
+        let is_needed = self.wanted.get_mut().contains(&lot) || self.to_twin.contains(&lot);
+        if intact.is_none() && is_needed && may_pass(now, since, found) {
+            io.gather_later(now, Reader::Lot, addresses(lot, contents));
             self.task = Some(Task::Reading(lot, Some(since)));
             return Ok(0);
         }
         let is_wanted = self.wanted.get_mut().extract_if(.., |it| *it == lot).count() > 0;
         self.has_news |= is_wanted;
+        if intact.as_ref().is_none_or(|it| it.1.is_empty() || !may_write) {
+            self.to_twin.retain(|&it| it != lot);
+        }
         let Some((blocks, flaws)) = intact else {
             // Like a page, it fails the store only when it is needed.
             let error = found.iter().find_map(|it| it.clone().err());
@@ -234,13 +259,14 @@ impl Parking {
         if is_wanted {
             self.loaded.push_back(Loaded { lot, blocks, is_asked_for: Cell::new(true) });
         }
+        let is_damage = |it: &&(Address, _)| it.0.file == File::Map || contents.twins == Twins::All;
+        let damaged = flaws.iter().filter(is_damage).count() as u64;
         if may_write && !flaws.is_empty() {
-            self.task = Some(Task::Mending(flaws.len()));
-            for (at, block) in &flaws {
-                let address = addresses(lot, contents).nth(at / BLOCK_BYTES).expect("it was read");
-                io.submit(Writer::Lot, write_durably(address, vec![block.clone()]));
+            self.task = Some(Task::Mending(flaws.len(), damaged));
+            for (address, block) in flaws {
+                io.submit_for_one(Writer::Lot, write_durably(address, vec![block]));
             }
         }
-        Ok(flaws.len() as u64)
+        Ok(damaged)
     }
 }

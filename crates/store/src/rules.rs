@@ -26,6 +26,18 @@ pub(crate) enum Rule {
     /// again, and nothing is freed, overwritten or accepted because of it. Data that stays bad is kept, and the
     /// owner is told: see [`retries`](crate::io::retries).
     FailedReadSaysNothing,
+    /// A commit is durable only once its [echo](crate::log::echoes) is too.
+    AwaitTheEcho,
+    /// A commit waits for the journal, if its echo would replace one that a start could need.
+    OverwriteOnlyJournaledEchoes,
+    /// The echo of a commit that a start has dropped is void.
+    DroppedCommitsStayDropped,
+    /// A start journals what it keeps, since a commit that was never durable may lack its echo.
+    JournalWhatAStartKeeps,
+    /// An operation on a file with a twin has ended only when it has on both.
+    AwaitTheTwin,
+    /// The superblocks say format 8 only when each cell has its twin.
+    SwitchOnceAllIsTwinned,
 }
 
 #[cfg(test)]

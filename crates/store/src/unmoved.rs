@@ -33,7 +33,7 @@ fn key((block, checksum): Name) -> NoteKey {
 
 fn decode(note: &[u8]) -> Option<(Name, Vec<Address>)> {
     let (name, places) = postcard::from_bytes::<(Name, Vec<(usize, u32)>)>(note).ok()?;
-    let address = |(file, block)| Some(Address { file: *File::ALL.get::<usize>(file)?, block });
+    let address = |(file, block)| Some(Address { file: *File::MAIN.get::<usize>(file)?, block });
     Some((name, places.into_iter().filter_map(address).collect()))
 }
 

@@ -1,4 +1,4 @@
-//! Gives each running sync of the log, durable writes included, a descriptor of its own.
+//! Gives each running sync of the log or its twin, durable writes included, a descriptor of its own.
 //!
 //! Linux reports a page that it could not write once to each *open* of the file. If two syncs
 //! shared one, either might take the error, and the other succeed over a lost commit. Direct I/O
@@ -11,7 +11,10 @@ use super::job::Job;
 
 /// The store syncs each other file only once at a time.
 #[derive(Default)]
-pub(super) struct Syncs {
+pub(super) struct Syncs([Writers; File::LOGS.len()]);
+
+#[derive(Default)]
+struct Writers {
     /// By descriptor. It is free again only once the store is told the outcome.
     running: [Option<OpId>; LOG_WRITERS],
     /// Those that may have an error to report. Better now than on a healthy disk next week.
@@ -20,18 +23,31 @@ pub(super) struct Syncs {
 
 impl Syncs {
     pub(super) fn job(&mut self, id: OpId, op: Op, pool: &Pool) -> Job {
-        let is_ours =
-            matches!(op, Op::Sync { file: File::Log } | Op::WriteDurably { file: File::Log, .. });
+        let log = match op {
+            Op::Sync { file } | Op::WriteDurably { file, .. } => {
+                File::LOGS.iter().position(|&it| it == file)
+            }
+            _ => None,
+        };
         let mut job = Job::new(op, pool);
-        if is_ours {
-            let free = (0..LOG_WRITERS).filter(|&it| self.running[it].is_none());
-            let chosen = free.min_by_key(|&it| !self.suspect[it]).expect("the store runs no more");
-            (self.running[chosen], job.log_writer) = (Some(id), chosen);
-        }
+        job.log_writer = log.map_or(0, |it| self.0[it].take(id));
         job
     }
 
     pub(super) fn finished(&mut self, id: OpId, outcome: &Outcome) {
+        self.0.iter_mut().for_each(|it| it.finished(id, outcome));
+    }
+}
+
+impl Writers {
+    fn take(&mut self, id: OpId) -> usize {
+        let free = (0..LOG_WRITERS).filter(|&it| self.running[it].is_none());
+        let chosen = free.min_by_key(|&it| !self.suspect[it]).expect("the store runs no more");
+        self.running[chosen] = Some(id);
+        chosen
+    }
+
+    fn finished(&mut self, id: OpId, outcome: &Outcome) {
         let Some(used) = self.running.iter().position(|&sync| sync == Some(id)) else { return };
         if outcome.is_err() && !self.suspect[used] {
             self.suspect = [true; LOG_WRITERS];

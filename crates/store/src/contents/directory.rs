@@ -55,6 +55,8 @@ pub(crate) struct Checked {
     pub(crate) pages: Vec<Outcome>,
     /// How many of its blocks are not as they were written.
     pub(crate) damaged: u64,
+    /// The same of its twin.
+    pub(crate) damaged_in_twin: u64,
 }
 
 impl Segment {
@@ -123,8 +125,26 @@ impl Segment {
         body.filter(decodes).map(|body| page.slice_ref(body)).ok_or_else(damaged)
     }
 
-    /// Takes what was read at [`Self::addresses`]. Any one block is made again from the others.
+    /// Takes what was read at [`Self::addresses`], and after that perhaps the same of the twin.
     pub(crate) fn check(&self, found: &[Outcome]) -> Checked {
+        let (main, twin) = found.split_at(found.len().min(self.keys.len() + 1));
+        let ours = self.check_cell(main);
+        if twin.is_empty() {
+            return ours;
+        } else if twin == main {
+            return Checked { damaged_in_twin: ours.damaged, ..ours };
+        }
+        let theirs = self.check_cell(twin);
+        let pages = ours.pages.into_iter().zip(theirs.pages);
+        Checked {
+            pages: pages.map(|(ours, theirs)| ours.or_else(|it| theirs.or(Err(it)))).collect(),
+            damaged_in_twin: theirs.damaged.max((ours.damaged == 0).into()),
+            ..ours
+        }
+    }
+
+    /// Any one block is made again from the others.
+    fn check_cell(&self, found: &[Outcome]) -> Checked {
         let count = self.keys.len();
         let mut pages = Vec::from_iter((0..count).map(|at| self.check_page(at, &found[at])));
         let bad = Vec::from_iter((0..count).filter(|&index| pages[index].is_err()));
@@ -138,7 +158,7 @@ impl Segment {
             pages[index] = Ok(body);
         }
         let lacks_parity = bad.is_empty() && count > 0 && found[count] != Ok(without(count));
-        Checked { pages, damaged: bad.len() as u64 + u64::from(lacks_parity) }
+        Checked { pages, damaged: bad.len() as u64 + u64::from(lacks_parity), damaged_in_twin: 0 }
     }
 
     /// In so many of its rows at most do two versions differ.

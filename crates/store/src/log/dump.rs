@@ -65,13 +65,14 @@ pub(crate) fn pieces(contents: Contents) -> Pieces {
         free,
         released,
         frontier,
+        twins: _,
     } = contents;
     let (versions, zones, latest) =
         (Arc::unwrap_or_clone(versions), recent.zones.clone(), recent.latest);
     let head = Head { volume_blocks, versions, notes, zones, latest, released };
     let sets = Vec::from_iter(sets.all().map(|(set, blocks)| (set, blocks.clone())));
     let by_file =
-        |units: Units| File::ALL.map(|it| (it, units[it].clone())).into_iter().flat_map(slices);
+        |units: Units| File::MAIN.map(|it| (it, units[it].clone())).into_iter().flat_map(slices);
     let all = std::iter::once(Piece::Head(Box::new(head)))
         .chain(recent.into_buckets().map(Piece::Bucket))
         .chain(sets.into_iter().flat_map(slices).map(|(set, it)| Piece::Set(set, it)))
@@ -116,7 +117,7 @@ fn begin(head: Head) -> Option<Contents> {
     (versions.is_sound() && zones.is_sound() && latest <= zones.end()).then_some(())?;
     let recent = Recent::new(zones, latest, Paging::default().bucket_changes);
     let contents = Contents { notes, released, ..Contents::new(volume_blocks, versions, recent) };
-    File::ALL.iter().all(|&it| contents.could_have(it, &contents.released[it])).then_some(contents)
+    File::MAIN.iter().all(|&it| contents.could_have(it, &contents.released[it])).then_some(contents)
 }
 
 fn load_piece(contents: &mut Contents, piece: Piece) -> Option<()> {

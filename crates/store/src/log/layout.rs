@@ -6,6 +6,8 @@
 //!
 //! The head is a frame of one block, and has the changes too if they fit. So the position of a block's
 //! data is known as soon as it is written, whatever joins the commit afterwards.
+//!
+//! In format 8 the first parity may cover the data too. Nothing says so: checksums show whether it has worked.
 
 use std::ops::Range;
 
@@ -50,6 +52,11 @@ pub(crate) fn cursor_at(commit: u64) -> Cursor {
 pub(crate) fn length(data_blocks: usize, change_bytes: usize) -> u64 {
     let more = (FRAME_HEAD_BYTES + change_bytes).div_ceil(BLOCK_BYTES) + 1;
     HEAD_BLOCKS + (data_blocks + if change_bytes > INLINE_BYTES { more } else { 0 }) as u64
+}
+
+/// Of the head and the data. Given that in place of any one of them, it is the one that was left out.
+pub(crate) fn data_parity<'a>(blocks: impl IntoIterator<Item = &'a Bytes>) -> Bytes {
+    Bytes::copy_from_slice(&format::parity_of(blocks.into_iter().map(|it| &it[..BLOCK_BYTES])))
 }
 
 impl Head {

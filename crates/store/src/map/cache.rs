@@ -1,5 +1,5 @@
 //! The pages that are in memory, and getting more of them. Each is checked as it is read. One that is
-//! damaged is made again from the rest of its cell, and the sweep then writes that segment anew.
+//! damaged is made again from the rest of its cell or from the twin, and the sweep then writes that segment anew.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,11 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::contents::Contents;
-use crate::contents::directory::{Directory, Segment};
+use crate::contents::directory::{Checked, Directory, Segment};
 use crate::disk::{Disk, DiskError, Outcome};
 use crate::entry::{Address, narrow};
 use crate::io::retries::may_pass;
 use crate::io::{Io, Reader};
+use crate::twinning::Twins;
 
 /// A page stays for so many polls after it was asked for, so that a caller gets all of its pages together.
 const KEPT_POLLS: u64 = 16;
@@ -57,6 +58,8 @@ struct Load {
     ahead: Range<usize>,
     /// It reads the whole cell.
     is_check: bool,
+    /// It does so for [`Cache::twin`].
+    is_twinning: bool,
     /// Since when the disk has failed to read that.
     failing_since: Option<Duration>,
 }
@@ -69,6 +72,7 @@ impl Load {
             guesses: Vec::new(),
             ahead: 0..0,
             is_check: false,
+            is_twinning: false,
             failing_since: None,
         }
     }
@@ -90,9 +94,11 @@ pub(crate) struct Cache {
     next_eviction: u64,
     /// The owner has had no turn since a load ended.
     has_news: bool,
-    /// The first blocks of segments that have to be written anew.
-    pub(crate) damaged: BTreeSet<u32>,
+    /// The first blocks of segments that have to be written anew, each with how many damaged blocks that mends.
+    pub(crate) damaged: BTreeMap<u32, u64>,
     pub(crate) damaged_blocks: u64,
+    /// The cell of the last [`Self::twin`] was beyond mending.
+    pub(crate) has_failed_to_twin: bool,
     /// The block from which the scrub goes on, and when it last did.
     scrub: (u32, Option<Duration>),
 }
@@ -156,7 +162,7 @@ impl Cache {
     ) -> u64 {
         let (mut kept, mut mended) = (Vec::new(), 0);
         for segment in old {
-            mended += u64::from(self.damaged.remove(&segment.blocks.start));
+            mended += self.damaged.remove(&segment.blocks.start).unwrap_or(0);
             for (index, key) in segment.keys.iter().enumerate() {
                 let cached = self.pages.remove(&segment.page_id(index));
                 kept.extend(cached.map(|it| (key.blocks(), it.asked.get())));
@@ -244,7 +250,7 @@ impl Cache {
         let pages = load.pages.iter().copied().chain(load.ahead.clone());
         let pages = pages.map(|it| load.segment.address(it, contents.geometry()));
         let addresses = match load.is_check {
-            true => load.segment.addresses(contents.geometry()),
+            true => contents.with_twins(load.segment.addresses(contents.geometry())),
             false => pages.chain(load.guesses.iter().copied()).collect(),
         };
         self.loads_begun += 1;
@@ -273,11 +279,15 @@ impl Cache {
             let (checked, since) = (segment.check(&found), load.failing_since.unwrap_or(now));
             let is_lacking = load.pages.iter().any(|&index| checked.pages[index].is_err());
             if is_lacking && may_pass(now, since, &found) {
-                io.gather_later(now, Reader::Cache(id), segment.addresses(contents.geometry()));
+                let addresses = contents.with_twins(segment.addresses(contents.geometry()));
+                io.gather_later(now, Reader::Cache(id), addresses);
                 self.loads.insert(id, Load { failing_since: Some(since), ..load });
                 return Ok(());
             }
-            self.found_damage(&segment, checked.damaged, checked.pages.iter().all(Result::is_ok));
+            match load.is_twinning && checked.pages.iter().any(Result::is_err) {
+                true => self.has_failed_to_twin = true,
+                false => self.found_damage(&segment, &checked, contents.twins),
+            }
             load.pages.iter().map(|&index| checked.pages[index].clone()).collect()
         } else {
             let mut others = found.split_off(load.pages.len()).into_iter();
@@ -308,10 +318,25 @@ impl Cache {
         Ok(())
     }
 
-    pub(crate) fn found_damage(&mut self, segment: &Segment, blocks: u64, can_be_mended: bool) {
-        if blocks > 0 && (!can_be_mended || self.damaged.insert(segment.blocks.start)) {
+    pub(crate) fn found_damage(&mut self, segment: &Segment, checked: &Checked, twins: Twins) {
+        let Checked { damaged, damaged_in_twin, .. } = *checked;
+        let blocks = damaged + if twins == Twins::All { damaged_in_twin } else { 0 };
+        if checked.pages.iter().any(Result::is_err) {
             self.damaged_blocks += blocks;
+        } else if damaged + damaged_in_twin > 0 {
+            let known = self.damaged.entry(segment.blocks.start).or_default();
+            self.damaged_blocks += blocks.saturating_sub(*known);
+            *known = blocks.max(*known);
         }
+    }
+
+    /// Checks a cell, and has it written anew unless its twin is the same.
+    pub(crate) fn twin(&mut self, segment: &Arc<Segment>, contents: &Contents, io: &mut Io) {
+        self.begin(Load { is_check: true, is_twinning: true, ..Load::of(segment) }, contents, io);
+    }
+
+    pub(crate) fn is_twinning(&self) -> bool {
+        self.loads.values().any(|it| it.is_twinning)
     }
 
     /// Checks one cell now and then, so that damage is mended while it is the only one there.

@@ -172,7 +172,8 @@ impl Contents {
 
     /// The bodies of all its pages.
     pub(super) fn read_cell_now(&self, disk: &mut dyn Disk, segment: &Segment) -> Vec<Outcome> {
-        let read = || segment.check(&gather_now(disk, segment.addresses(self.geometry()))).pages;
+        let addresses = self.with_twins(segment.addresses(self.geometry()));
+        let read = || segment.check(&gather_now(disk, addresses.clone())).pages;
         reread(read, |pages| pages.iter().all(Result::is_ok))
     }
 

@@ -11,7 +11,7 @@ use crate::log::checkpoint::journal_limit;
 use crate::{BLOCK_BYTES, Tuning};
 
 /// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.
-pub(super) const MAX_STEP_BLOCKS: u64 = 1 << 16;
+pub(crate) const MAX_STEP_BLOCKS: u64 = 1 << 16;
 /// For a few marks. They do not keep up with a large volume, since sets become bitmaps.
 const MARK_BYTES_PER_SLOT: u64 = 14;
 const MAX_MARK_BYTES: u64 = 1 << 30;

@@ -38,7 +38,7 @@ pub(super) struct Task {
 }
 
 /// The bytes of some units, as offsets and lengths of at most so many blocks.
-fn extents(
+pub(crate) fn extents(
     units: &BlockSet,
     unit_blocks: u32,
     most_blocks: u64,

@@ -212,7 +212,7 @@ fn pack(
 struct Counting<'a> {
     disk: &'a mut dyn Disk,
     /// How far each file has been reserved.
-    ends: [u64; File::ALL.len()],
+    ends: [u64; File::MAIN.len()],
     is_full: bool,
 }
 

@@ -92,7 +92,7 @@ fn read_around_gaps(
             Ok(())
         };
         match read_checkpoint_from(disk, superblock, &mut offset, &mut Vec::new(), load) {
-            Ok(()) => return Ok((contents.ok_or(OpenError::Damaged("checkpoint"))?, pieces)),
+            Ok(_) => return Ok((contents.ok_or(OpenError::Damaged("checkpoint"))?, pieces)),
             Err(error) if contents.is_none() || offset < superblock.checkpoint.dump_bytes => {
                 return Err(error);
             }
@@ -169,7 +169,7 @@ fn tail_around_gaps(
     let synced = heads.values().map(|it| it.1.chain.synced).fold(superblock.synced, u64::max);
     let (mut chains, mut from) = (Vec::new(), Some(superblock.checkpoint.through));
     while let Some(start) = from {
-        let chain = tail::read_chain(disk, zones.clone(), superblock.store_id, start);
+        let chain = tail::read_chain(disk, zones.clone(), superblock, start);
         let gap = chain.last().map_or(start, |it| it.end).block;
         let commits = chain.into_iter().map(|it| (it.commit.chain.start.block, it.commit.changes));
         chains.push(commits.collect());

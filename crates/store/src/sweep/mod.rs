@@ -41,6 +41,7 @@ use super::io::{Io, Reader, VisitId};
 use super::log::commit::Commits;
 use super::map::cache::Cache;
 use super::rules::Rule;
+use super::twinning::Twins;
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BlockSet, ReadId};
 
@@ -126,6 +127,14 @@ impl Sweep {
 
     pub(crate) fn has(&self, block: u32) -> bool {
         self.visits.values().any(|it| it.blocks.contains(&block))
+    }
+
+    pub(crate) fn last_visit(&self) -> u64 {
+        self.begun
+    }
+
+    pub(crate) fn has_ended_all_up_to(&self, visit: u64) -> bool {
+        self.visits.keys().all(|it| it.0 > visit)
     }
 
     pub(crate) fn is_hurried(&self) -> bool {
@@ -215,7 +224,7 @@ impl Sweep {
 
     fn choose(&mut self, parts: &mut Parts) {
         let directory = &parts.contents.directory;
-        for &block in parts.cache.damaged.iter().take(MOST_VISITS) {
+        for &block in parts.cache.damaged.keys().take(MOST_VISITS) {
             self.begin(directory.segment_of(block), parts);
         }
         if self.unfinished.is_some_and(|it| self.begin(directory.segment_of(it), parts).is_some()) {
@@ -465,7 +474,11 @@ impl Sweep {
         io: &mut Io,
     ) -> Result<(), DiskError> {
         let visit = self.visit(id);
-        let Err(error) = visit.read(found, cache) else { return Ok(()) };
+        let Err(error) = visit.read(found, cache, contents.twins) else { return Ok(()) };
+        if contents.twins != Twins::None && !std::mem::replace(&mut visit.reads_twins, true) {
+            io.gather(Reader::Segments(id), visit.addresses(contents));
+            return Ok(());
+        }
         visit.wrong_since =
             visit.wrong_since.or(Some(now)).filter(|_| found.iter().all(Result::is_ok));
         if visit.wrong_since.is_some_and(|since| !may_pass(now, since, found)) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::merge::Move;
 use crate::contents::recent::Recent;
 use crate::disk::{DiskError, File, Op, Outcome};
-use crate::entry::{Address, SUPERBLOCKS, Units};
+use crate::entry::{Address, SUPERBLOCKS, TWIN_SUPERBLOCK, Units};
 use crate::format::{self, SUPERBLOCK_SEED};
 use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
@@ -64,7 +64,7 @@ impl Output {
     ) -> Output {
         moves.sort_unstable_by_key(|it| it.to);
         let places = || moves.iter().map(|it| it.to).chain(cells.iter().map(|it| it.0));
-        let files = File::ALL
+        let files = File::MAIN
             .into_iter()
             .filter(|&file| !deposited[file].is_empty() || places().any(|it| it.file == file));
         let (files, mut pieces) = (files.collect(), Vec::new());
@@ -117,10 +117,11 @@ impl Output {
             let weight = match &piece.content {
                 Content::Pages(to, parts) => write(*to, parts.clone(), id, io),
                 Content::Moves(moves) => {
+                    let twin = io.has_twins.then_some(TWIN_SUPERBLOCK);
                     let again = piece.unread.iter().map(|it| it.from);
                     let addresses: Vec<_> = match piece.unread.is_empty() {
                         true => self.moves[moves.clone()].iter().map(|it| it.from).collect(),
-                        false => again.chain(SUPERBLOCKS).collect(),
+                        false => again.chain(twin).chain(SUPERBLOCKS).collect(),
                     };
                     let blocks = addresses.len();
                     piece.reads = weight(io.gather(Reader::Move(id, index), addresses), blocks);
@@ -205,7 +206,7 @@ fn any_superblock(found: Vec<Outcome>) -> Result<(), DiskError> {
         Some(_) => Ok(()),
         None => Err(DiskError::Io("the disk returns wrong bytes".into())),
     };
-    found.into_iter().map(check).reduce(Result::or).expect("there are two")
+    found.into_iter().map(check).reduce(Result::or).expect("there are some")
 }
 
 /// What a disk takes for so many operations with so many blocks in all, in operations of one block.

@@ -24,6 +24,7 @@ use crate::map::cache::Cache;
 use crate::page::{self, Page};
 use crate::space::Space;
 use crate::tuning::Paging;
+use crate::twinning::Twins;
 
 pub(super) enum Stage {
     Reading,
@@ -63,6 +64,8 @@ pub(super) struct Visit {
     pub(super) is_done: bool,
     /// Since when its pages have been read without an error, and been wrong.
     pub(super) wrong_since: Option<Duration>,
+    /// The map alone has not had them.
+    pub(super) reads_twins: bool,
 }
 
 impl Visit {
@@ -87,6 +90,7 @@ impl Visit {
             next_read,
             is_done: false,
             wrong_since: None,
+            reads_twins: false,
         }
     }
 
@@ -112,7 +116,8 @@ impl Visit {
     }
 
     pub(super) fn addresses(&self, contents: &Contents) -> Vec<Address> {
-        self.old.iter().flat_map(|it| it.0.addresses(contents.geometry())).collect()
+        let cells = self.old.iter().map(|it| it.0.addresses(contents.geometry()));
+        cells.flat_map(|it| if self.reads_twins { contents.with_twins(it) } else { it }).collect()
     }
 
     /// Takes the blocks of its segments' cells. The error is that of a page beyond mending.
@@ -120,12 +125,13 @@ impl Visit {
         &mut self,
         mut found: &[Outcome],
         cache: &mut Cache,
+        twins: Twins,
     ) -> Result<(), DiskError> {
         for (segment, bodies) in self.old.iter_mut().filter(|it| it.0.cell.is_some()) {
-            let checked =
-                segment.check(found.split_off(..=segment.keys.len()).expect("all were read"));
-            *bodies = checked.pages.into_iter().collect::<Result<_, _>>()?;
-            cache.found_damage(segment, checked.damaged, true);
+            let count = (segment.keys.len() + 1) << u8::from(self.reads_twins);
+            let checked = segment.check(found.split_off(..count).expect("all were read"));
+            *bodies = checked.pages.iter().cloned().collect::<Result<_, _>>()?;
+            cache.found_damage(segment, &checked, twins);
         }
         self.stage = Stage::Merging;
         Ok(())

@@ -19,6 +19,18 @@ enum Edit {
     Punch(Range<u32>),
 }
 
+/// What a bad stretch gives.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Ruin {
+    Errors,
+    Zeros,
+    Rubbish,
+}
+
+impl Ruin {
+    pub(super) const ALL: [Ruin; 3] = [Ruin::Errors, Ruin::Zeros, Ruin::Rubbish];
+}
+
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Image {
     pub(super) blocks: BTreeMap<u32, Bytes>,
@@ -179,6 +191,23 @@ impl Chaos {
         } else {
             self.flip(address, rng);
         }
+    }
+
+    /// Returns what those blocks held.
+    pub(super) fn ruin(&mut self, file: File, blocks: Range<u32>, ruin: Ruin) -> Vec<Bytes> {
+        let held = self.image(file).blocks.range(blocks.clone()).map(|it| it.1.clone()).collect();
+        for block in self.image(file).allocated.within(blocks).iter() {
+            match ruin {
+                Ruin::Errors => _ = self.unreadable.insert(Address { file, block }),
+                Ruin::Zeros => {
+                    self.replace(Address { file, block }, Bytes::from_static(&[0; BLOCK_BYTES]))
+                }
+                Ruin::Rubbish => {
+                    self.replace(Address { file, block }, Bytes::from_static(&[0xd5; BLOCK_BYTES]))
+                }
+            }
+        }
+        held
     }
 
     pub(super) fn flip(&mut self, address: Address, rng: &mut Rng) {

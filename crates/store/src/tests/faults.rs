@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use super::disk::Ruin;
 use super::model::value_of;
 use super::owner::{COUNT, Owner};
 use super::rig::{Rig, data};
@@ -19,6 +20,8 @@ use crate::{Recovered, Ticket, Tuning};
 
 /// From this seed on, the owner makes deposits too.
 const DEPOSIT_SEEDS: u64 = 1_000_000_000;
+/// From this one on, the store is converted to format 8 too, and bad stretches come with its crashes.
+const TWIN_SEEDS: u64 = 2_000_000_000;
 
 /// A commit that has been sent to the disk.
 struct Closed {
@@ -39,6 +42,11 @@ struct World {
     /// The seeds of the segments that have had their one damaged block.
     rotten: BTreeSet<u64>,
     crashes: u64,
+    /// Those that a stretch may strike. They never include both a file and its twin, since mending takes time.
+    strikable: Vec<File>,
+    /// The journal has found no room since the start, so echoes may have been overwritten.
+    may_lack_echoes: bool,
+    stretches: u64,
 }
 
 impl World {
@@ -62,12 +70,33 @@ impl World {
         let (closed, carried, rotten) = Default::default();
         let mut owner = Owner::new(rig, blocks, stride);
         owner.makes_deposits = seed >= DEPOSIT_SEEDS;
-        World { owner, closed, vouched_events: 0, carried, slow: None, rotten, crashes: 0 }
+        let halves = [File::CheckpointA, File::CheckpointB, File::Map]
+            .map(|it| if seed % 4 < 2 { it } else { it.twin().unwrap() });
+        let strikable =
+            [File::Blocks, File::Log, File::Log, File::LogTwin].into_iter().chain(halves);
+        let strikable = strikable.filter(|_| seed >= TWIN_SEEDS).collect();
+        World {
+            owner,
+            closed,
+            vouched_events: 0,
+            carried,
+            slow: None,
+            rotten,
+            crashes: 0,
+            strikable,
+            may_lack_echoes: false,
+            stretches: 0,
+        }
     }
 
     fn poll(&mut self) {
         let Owner { rig, model, .. } = &mut self.owner;
         let start = rig.store.commits.end.block;
+        if !self.strikable.is_empty() && rig.rng.u8(..8) == 0 {
+            rig.store.allow_format(crate::FORMAT);
+            rig.store.set_data_parity(rig.rng.bool());
+        }
+        self.may_lack_echoes |= rig.store.checkpoints.is_refused();
         rig.poll();
         let positions = start..rig.store.commits.end.block;
         if !positions.is_empty() {
@@ -132,6 +161,7 @@ impl World {
     fn wait_for_room(&mut self) {
         let rig = &mut self.owner.rig;
         rig.store.end_deposits();
+        self.may_lack_echoes |= rig.store.checkpoints.is_refused();
         rig.pass(Duration::from_millis(1100));
         if !rig.has_room(30) {
             assert!(rig.disk.capacity.is_some() && rig.store.is_short_of_space());
@@ -170,6 +200,8 @@ impl World {
     fn crash(&mut self) {
         let Owner { rig, model, .. } = &mut self.owner;
         let loses_power = rig.rng.u8(..4) > 0;
+        let is_struck =
+            rig.store.format() == crate::FORMAT && !self.may_lack_echoes && rig.rng.bool();
         rig.kill(loses_power);
         let commits = &rig.store.commits;
         while let Some(vouched) =
@@ -194,7 +226,7 @@ impl World {
             .and_then(|it| it.positions.clone().nth(HEAD_BLOCKS.try_into().unwrap()));
         let victim: Option<Address> =
             victim.and_then(|it| rig.store.contents.recent.zones.address(it));
-        if let Some(address) = victim.filter(|_| rig.rng.u8(..3) == 0) {
+        if let Some(address) = victim.filter(|_| !is_struck && rig.rng.u8(..3) == 0) {
             let found = rig.disk.image(File::Log).blocks.get(&address.block);
             found
                 .into_iter()
@@ -203,9 +235,24 @@ impl World {
             least = self.vouched_events;
         }
 
+        let durable = is_struck.then(|| rig.store.durable_commit());
+        if is_struck {
+            let file = self.strikable[rig.rng.usize(..self.strikable.len())];
+            let first = rig.rng.u32(..rig.disk.image(file).length).saturating_sub(8);
+            let blocks = first..first + rig.rng.choice([2, 20, 256]).unwrap();
+            let mut held = rig.disk.ruin(file, blocks, rig.rng.choice(Ruin::ALL).unwrap());
+            // Nothing shows whether a block that cannot be read was ever written.
+            let commits = &rig.store.commits;
+            let on_their_way =
+                (commits.durable_end.block..commits.end.block).filter(|_| file == File::Log);
+            held.extend(on_their_way.filter_map(|it| commits.unwritten(it).cloned()));
+            held.iter().for_each(|it| model.damage(u32::from_le_bytes(*it.first_chunk().unwrap())));
+            self.stretches += 1;
+        }
+
         let carried = Vec::from_iter(self.carried.drain(..).filter(|_| is_carrying));
         let recover = |rig: &mut Rig| -> Recovered {
-            let mut recovered = crate::recover(&mut rig.disk).unwrap();
+            let mut recovered = crate::recover_through(&mut rig.disk, durable).unwrap();
             recovered.put_back(&carried).unwrap();
             recovered
         };
@@ -223,6 +270,7 @@ impl World {
         model.check_all(rig.store.contents(), &mut rig.disk);
         (self.vouched_events, self.slow, self.crashes) = (events, None, self.crashes + 1);
         self.closed.clear();
+        self.may_lack_echoes = rig.store.checkpoints.is_refused();
         self.owner.forget_requests();
     }
 
@@ -243,18 +291,24 @@ impl World {
         rig.pass(Duration::from_secs(2));
         rig.sweep_all();
         model.check_all(rig.store.contents(), &mut rig.disk);
-        // Damaged data keeps its old place until it is repaired, or found to be needless.
-        for version in model.contents.versions() {
-            for (block, entry) in model.contents.entries(version, ALL_BLOCKS) {
-                if !rig.store.contents.left_at((block, entry.checksum)).is_empty() {
-                    assert!(model.was_ever_damaged(value_of(entry)), "sound data was not moved");
-                    rig.store.repair(block, entry.checksum, data(value_of(entry)));
+        // The sweep may come upon more of a stretch meanwhile.
+        for _ in 0..=self.stretches.min(3) {
+            // Damaged data keeps its old place until it is repaired, or found to be needless.
+            for version in model.contents.versions() {
+                for (block, entry) in model.contents.entries(version, ALL_BLOCKS) {
+                    if !rig.store.contents.left_at((block, entry.checksum)).is_empty() {
+                        assert!(
+                            model.was_ever_damaged(value_of(entry)),
+                            "sound data was not moved"
+                        );
+                        rig.store.repair(block, entry.checksum, data(value_of(entry)));
+                    }
                 }
             }
-        }
-        rig.pass(Duration::from_secs(2));
-        if rig.store.contents.notes(NOTES).next().is_some() {
-            rig.pass(LONGEST_PAUSE);
+            rig.pass(Duration::from_secs(2));
+            if rig.store.contents.notes(NOTES).next().is_some() {
+                rig.pass(LONGEST_PAUSE);
+            }
         }
         rig.pass(2 * rig.tuning.paging.scrub_lap);
         let contents = rig.store.contents();
@@ -275,8 +329,8 @@ impl World {
     }
 }
 
-/// Returns how many crashes and visits there were, and how many deposits were settled.
-fn run(seed: u64) -> [u64; 3] {
+/// Returns how many crashes and visits there were, how many deposits were settled, and how many stretches struck.
+fn run(seed: u64) -> [u64; 4] {
     let (mut world, mut busyness, mut visits) = (World::new(seed), 0, 0);
     for turn in 0..1000 {
         if turn % 50 == 0 {
@@ -288,7 +342,7 @@ fn run(seed: u64) -> [u64; 3] {
         world.fault();
     }
     world.settle();
-    [world.crashes, visits, world.owner.settled_blocks]
+    [world.crashes, visits, world.owner.settled_blocks, world.stretches]
 }
 
 /// `TWINVOL_STORE_SEEDS=FIRST..END` runs others.
@@ -300,7 +354,7 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
     let (mut totals, mut failed) = ([0; 2], Vec::new());
     for seed in first..end {
         match std::panic::catch_unwind(|| run(seed)) {
-            Ok([crashes, visits, _]) => totals = [totals[0] + crashes, totals[1] + visits],
+            Ok([crashes, visits, ..]) => totals = [totals[0] + crashes, totals[1] + visits],
             Err(_) => failed.push(seed),
         }
     }
@@ -313,6 +367,12 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
 fn a_store_with_deposits_agrees_with_its_model_through_crashes_rot_and_full_disks() {
     let settled: u64 = (DEPOSIT_SEEDS..).take(40).map(|seed| run(seed)[2]).sum();
     assert!(settled > 400, "only {settled} blocks were settled");
+}
+
+#[test]
+fn a_store_with_twins_agrees_with_its_model_through_bad_stretches_too() {
+    let stretches: u64 = (TWIN_SEEDS..).take(60).map(|seed| run(seed)[3]).sum();
+    assert!(stretches > 100, "only {stretches} stretches struck");
 }
 
 #[test]

@@ -1,14 +1,14 @@
-//! Format 7 as it was written once. Until that is released, this writes its fixture again:
+//! Formats 7 and 8 as they were written once. Until 8 is released, this writes its fixture again:
 //!
 //! ```text
-//! REGENERATE=1 cargo test -p twinvol-store --lib format_7
+//! REGENERATE=1 cargo test -p twinvol-store --lib format_8
 //! ```
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::disk::Chaos;
+use super::disk::{Chaos, Ruin};
 use super::rig::Rig;
 use crate::disk::{Disk, File, Op};
 use crate::{BLOCK_BYTES, Mark, NoteKey, Record, Recovered, Tuning, VersionId, offset_of};
@@ -47,14 +47,16 @@ fn pack(disk: &Chaos) -> Vec<u8> {
 }
 
 /// Each kind of change, in the map, in the dump, in the journal and in the log.
-fn play() -> Rig {
+fn play(format: u32) -> Rig {
     let mut rig = Rig::new(40, Tuning::tiny());
+    rig.store.allow_format(format);
     let (first, short) =
         (VersionId(0), |value: u8| Bytes::from([vec![value], vec![0; BLOCK_BYTES - 1]].concat()));
     for round in 1..=24 {
         let (block, mark) =
             (u32::from(round), [Mark::Alone, Mark::Changed][usize::from(round % 2)]);
         assert!(rig.has_room(3));
+        rig.store.set_data_parity(round % 2 == 0);
         rig.store.write(first, block, short(round), mark);
         rig.store.write(first, block + 1, short(round), Mark::Common);
         let newest = rig.store.contents().versions.whole().max().unwrap();
@@ -103,15 +105,31 @@ fn describe(disk: &mut Chaos) -> String {
 
 #[test]
 fn format_7_opens_with_the_same_contents() {
-    let mut played = play();
+    opens_with_the_same_contents(unpack("format-7"), 7);
+}
+
+#[test]
+fn format_8_opens_with_the_same_contents_even_without_its_checkpoints_and_its_map() {
     if std::env::var_os("REGENERATE").is_some() {
-        std::fs::write(format!("{FIXTURES}/format-7.bin"), pack(&played.disk)).unwrap();
+        std::fs::write(format!("{FIXTURES}/format-8.bin"), pack(&play(8).disk)).unwrap();
     }
-    let mut disk = unpack("format-7");
+    let mut disk = unpack("format-8");
+    opens_with_the_same_contents(disk.clone(), 8);
+    for file in [File::CheckpointA, File::CheckpointB, File::Map] {
+        disk.ruin(file, 0..u32::MAX, Ruin::Zeros);
+    }
+    disk.ruin(File::Blocks, 0..2, Ruin::Zeros);
+    opens_with_the_same_contents(disk, 8);
+}
+
+fn opens_with_the_same_contents(mut disk: Chaos, format: u32) {
+    let mut played = play(format);
     let Recovered { contents, commits, .. } = crate::recover(&mut disk).unwrap();
     assert!(commits > 0 && contents.directory.pages > 1 && contents.recent.counts.shares > 0);
     assert_eq!(describe(&mut disk), describe(&mut played.disk));
     let mut rig = Rig::open(disk, Tuning::tiny());
+    assert_eq!(rig.store.format(), format);
+    rig.convert();
     rig.sweep_all();
     assert_eq!(describe(&mut rig.disk), describe(&mut played.disk));
 }

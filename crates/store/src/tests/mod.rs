@@ -18,4 +18,5 @@ mod rig;
 mod space;
 mod sparse;
 mod starts;
+mod stretches;
 mod sweeping;

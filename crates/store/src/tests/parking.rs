@@ -114,3 +114,21 @@ fn reads_that_fail_or_lie_for_a_moment_only_delay_parked_marks() {
         assert_eq!(rig.store.failure(), None);
     }
 }
+
+/// K20. Some are parked before the conversion, and some after.
+#[test]
+fn parked_marks_outlast_a_bad_stretch_of_the_map_and_then_one_of_its_twin() {
+    for is_parked_first in [false, true] {
+        let (mut rig, copy) = with_a_copy(Tuning::tiny(), &few_marks());
+        is_parked_first.then(|| park(&mut rig, copy));
+        rig.convert();
+        park(&mut rig, copy);
+        assert_eq!(rig.store.take_metadata_flaws(), [0, 0]);
+        for file in [File::Map, File::MapTwin, File::Map] {
+            rig.restart();
+            rig.disk.ruin(file, 0..256, super::disk::Ruin::Errors);
+            assert_eq!(read_back(&mut rig, copy), few_marks());
+            rig.pass(Duration::from_secs(1));
+        }
+    }
+}

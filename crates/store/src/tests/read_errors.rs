@@ -98,7 +98,7 @@ fn the_owner_hears_at_once_of_what_the_sweep_cannot_read_and_can_repair_it() {
 }
 
 fn assert_nothing_is_withheld(rig: &Rig) {
-    assert!(File::ALL.iter().all(|&it| rig.store.space.withheld[it].is_empty()));
+    assert!(File::MAIN.iter().all(|&it| rig.store.space.withheld[it].is_empty()));
 }
 
 #[test]

@@ -62,6 +62,10 @@ impl Rig {
 
     pub(super) fn open(mut disk: Chaos, tuning: Tuning) -> Rig {
         let store = crate::recover(&mut disk).unwrap().start(&mut disk, tuning.clone()).unwrap();
+        Rig::with(disk, store, tuning)
+    }
+
+    pub(super) fn with(disk: Chaos, store: Store, tuning: Tuning) -> Rig {
         let (now, rng, outstanding) = (Duration::ZERO, Rng::with_seed(0), Vec::new());
         Rig { disk, store, tuning, now, rng, outstanding, refused_percent: 0, finished: Vec::new() }
     }
@@ -69,7 +73,12 @@ impl Rig {
     pub(super) fn poll(&mut self) {
         for (id, op) in self.store.poll(self.now) {
             if let Some((
-                file @ (File::Blocks | File::MoreBlocks | File::Log | File::Map),
+                file @ (File::Blocks
+                | File::MoreBlocks
+                | File::Log
+                | File::Map
+                | File::MapTwin
+                | File::LogTwin),
                 blocks,
             )) = written_by(&op)
             {
@@ -155,6 +164,11 @@ impl Rig {
 
     pub(super) fn has_room(&mut self, blocks: usize) -> bool {
         self.wait_for(|store| Some(store.room(blocks)).filter(|&it| it != Room::Later)) == Room::Yes
+    }
+
+    pub(super) fn convert(&mut self) {
+        self.store.allow_format(crate::FORMAT);
+        self.wait_for(|store| (store.format() == crate::FORMAT).then_some(()));
     }
 
     pub(super) fn commit(&mut self) {

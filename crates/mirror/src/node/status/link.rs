@@ -49,6 +49,7 @@ impl Node {
         status.peer_version = self.memory.peers_release.clone();
         status.protocol = self.parts.out.protocol();
         status.formats = self.parts.out.formats();
+        (status.store_format, status.bytes_wanted_to_convert) = self.parts.versions.store_format();
         status.linked = self.parts.out.link.is_some();
         status.hindrance = self.hindrance();
         status.writes_wait_for = match self.route() {
