@@ -80,6 +80,7 @@ fn a_copy_that_stopped_within_the_log_is_refused() {
     wait_for_rest(&pair.b);
     pair.b.stop();
     copy_into_place(&pair);
+    cut_short(&data_dir(&pair.b).join("log-twin"), 0, false);
     for keeps_its_length in [true, false] {
         cut_short(&data_dir(&pair.b).join("log"), MIB, keeps_its_length);
         assert_refused_untouched(&pair, "log is damaged");

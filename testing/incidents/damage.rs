@@ -265,18 +265,41 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
     assert!(refused == 0 && survived > 0, "{refused} refused, {survived} survived");
 }
 
+/// Where the commit starts in the log that has this block.
+fn head_before(node: &Node, record: &Record, block: u64) -> u64 {
+    let log = data_dir(node).join("log");
+    let data = pages(&log, |page| page == record.content(block))[0];
+    pages(&log, |page| page.starts_with(b"TWNp")).into_iter().rfind(|&it| it < data).unwrap()
+}
+
+/// What is ruined in its log is then gone.
+fn ruin_echoes(node: &Node) {
+    let file = File::options().write(true).open(data_dir(node).join("log-twin")).unwrap();
+    let bytes = file.metadata().unwrap().len().saturating_sub(BLOCK);
+    file.write_all_at(&vec![0; usize::try_from(bytes).unwrap()], BLOCK).unwrap();
+}
+
 #[test]
 fn a_damaged_block_of_metadata_costs_no_lone_write_and_is_mended_and_reported() {
     let pair = depot().config("peer_search = '100ms'").start();
+    wait_for_twins(&pair);
     pair.b.stop();
     let mut record = Record::default();
-    // A superblock, the first commit in the log and its parity, and the checkpoint's first frame.
-    let places = [("blocks", 1), ("log", 0), ("log", 1), ("checkpoint-a", 0)];
+    // A superblock, a commit in the log and its parity, and the checkpoint's first frame.
+    let places = [
+        ("blocks", 1),
+        ("log", 0),
+        ("log", 1),
+        ("checkpoint-b", 0),
+        ("log-twin", 0),
+        ("checkpoint-b-twin", 0),
+    ];
     for (round, (name, block)) in (0..).zip(places) {
         record.write(&pair.a, round * 10..round * 10 + 10);
         wait_for_rest(&pair.a);
         pair.a.kill();
-        flip_bit(&data_dir(&pair.a).join(name), block * BLOCK + 20);
+        let first = if name == "log" { head_before(&pair.a, &record, round * 10) } else { 0 };
+        flip_bit(&data_dir(&pair.a).join(name), first + block * BLOCK + 20);
         pair.a.start();
         record.assert_on(&pair.a);
         assert_mentions(&pair.a.status()["findings"].to_string(), "damage_seen");
@@ -296,10 +319,13 @@ fn a_damaged_block_of_metadata_costs_no_lone_write_and_is_mended_and_reported() 
 fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
     let pair = depot().config("peer_search = '100ms'").start();
     pair.b.stop();
+    let ruined = Record::written(&pair.a, [999]);
     let record = Record::written(&pair.a, 0..100);
     pair.a.stop();
+    ruin_echoes(&pair.a);
+    let head = head_before(&pair.a, &ruined, 999);
     for block in [0, 1] {
-        flip_bit(&data_dir(&pair.a).join("log"), block * BLOCK + 20 + block);
+        flip_bit(&data_dir(&pair.a).join("log"), head + block * BLOCK + 20 + block);
     }
     pair.a.try_start().expect_err("a commit is missing");
     assert_mentions(&pair.a.log_tail(1), "export --salvage");
@@ -312,6 +338,7 @@ fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
 
 /// Calls `check` with each head in a stopped node's log ruined in turn, and a salvage of it in `image`.
 fn salvage_around_each_head(node: &Node, image: &Path, mut check: impl FnMut(Output)) {
+    ruin_echoes(node);
     let path = data_dir(node).join("log");
     let (log, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let pairs = (0..).step_by(4096).zip(log.windows(8192).step_by(4096));

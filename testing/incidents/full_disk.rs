@@ -13,7 +13,6 @@ use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until, within};
 
 use crate::failed_disk::{restart_with_holes, with_data_in};
 use crate::support::*;
-use crate::sweeping::with_a_short_log;
 
 #[test]
 fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
@@ -393,7 +392,9 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
 
 #[test]
 fn a_sparse_copy_gets_back_the_room_of_zeros_that_were_written_without_a_hole() {
-    let (disk, pair) = with_a_short_log(Side::A);
+    wait_for_turn();
+    let (disk, depot) = (Mount::small(72 * MIB), depot().config("peer_search = '100ms'"));
+    let pair = crate::failed_disk::with_data_in(depot, Side::A, &disk.join("data"));
     nbdsh(&pair.a.uri(), &[], "h.zero(24 << 20, 0, nbd.CMD_FLAG_NO_HOLE)");
     sweep(&pair.a);
     pair.a.stop();

@@ -118,12 +118,12 @@ fn with_a_damaged_map(pair: &Pair, damaged: &[u64]) -> Record {
     let record = Record::written(&pair.a, (0..2000).map(|n| n * 3));
     sweep(&pair.a);
     pair.a.stop();
-    damage_map(&pair.a, damaged);
+    damage_map(&pair.a, "map", damaged);
     record
 }
 
-fn damage_map(node: &Node, damaged: &[u64]) {
-    let map = data_dir(node).join("map");
+fn damage_map(node: &Node, name: &str, damaged: &[u64]) {
+    let map = data_dir(node).join(name);
     let written = pages(&map, |page| page.iter().any(|&byte| byte != 0));
     let is_hit = |offset: &u64| damaged.contains(&(offset % CELL_BYTES / BLOCK));
     written.into_iter().filter(is_hit).for_each(|offset| flip_bit(&map, offset + 100));
@@ -160,6 +160,7 @@ fn a_read_mends_a_page_of_the_map_without_the_peer() {
 fn a_map_that_is_beyond_mending_is_refused_by_name() {
     let (_disk, pair) = with_a_short_log(Side::A);
     let record = with_a_damaged_map(&pair, &[1, 2]);
+    damage_map(&pair.a, "map-twin", &[1, 2]);
     pair.a.try_start().expect_err("it passed for a mirror");
     assert_mentions(&pair.a.log_tail(1), "map is damaged");
     record.assert_on(&pair.b);
@@ -172,7 +173,7 @@ fn a_node_whose_map_is_ruined_while_it_runs_serves_through_its_peer() {
     pair.a.configure("scrub_per_second = '0'");
     pair.a.start();
     pair.wait_for("connected");
-    damage_map(&pair.a, &[2, 3]);
+    ["map", "map-twin"].into_iter().for_each(|name| damage_map(&pair.a, name, &[2, 3]));
     record.assert_on(&pair.a);
     assert_eq!(wait_for_problem(&pair.a, "map is damaged")["state"], "failed");
 }

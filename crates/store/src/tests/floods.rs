@@ -33,7 +33,8 @@ fn no_dump_is_made_until_a_large_set_has_come_in() {
 #[test]
 fn the_commits_of_a_long_dump_follow_it_in_short_frames() {
     let blocks = 32 * CHUNK_BLOCKS;
-    let tuning = Tuning { dump_pause: Duration::from_millis(100), ..Tuning::default() };
+    let (dump_pause, min_journal_bytes) = (Duration::from_millis(100), 2 << 20);
+    let tuning = Tuning { dump_pause, min_journal_bytes, ..Tuning::default() };
     let mut rig = Rig::new(blocks, tuning);
     let add = |rig: &mut Rig, set, blocks| {
         assert!(rig.has_room(0));

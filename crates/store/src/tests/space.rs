@@ -122,7 +122,7 @@ fn blocks_of_zeros_that_were_given_their_space_can_be_overwritten_on_a_full_disk
 #[test]
 fn within_a_minute_of_a_trim_its_space_is_back_in_the_file_system() {
     const BLOCKS: u32 = 1 << 15;
-    let mut rig = Rig::new(BLOCKS, Tuning::default());
+    let mut rig = Rig::new(BLOCKS, Tuning { min_journal_bytes: 2 << 20, ..Tuning::default() });
     rig.pass(Duration::from_secs(1));
     let (empty, value) = (rig.disk.allocated(), data(1));
     for block in 0..BLOCKS {

@@ -14,8 +14,12 @@ use crate::{
 
 /// A pair whose files need neither growth nor a checkpoint, so that every sync is a commit's.
 fn roomy_pair() -> Pair {
+    roomy_pair_with_format(twinvol_store::FORMAT)
+}
+
+fn roomy_pair_with_format(newest_format: u32) -> Pair {
     let mut setup = Setup::new(1, Layout::dense(32));
-    setup.config.store = Tuning::default();
+    setup.config.store = Tuning { newest_format, ..Tuning::default() };
     let mut pair = Pair::level_with(setup);
     (0..32).for_each(|block| _ = pair.write(A, block));
     let trim = pair.start_zero(A, 0..96);
@@ -28,15 +32,21 @@ fn syncs(pair: &Pair, side: Side) -> u64 {
     pair.status(side).counters.disk_syncs_total
 }
 
+/// In format 8 its echo is one more, which begins at the same moment.
 #[test]
 fn a_lone_write_with_its_mark_and_its_new_generation_costs_one_sync_and_no_wait() {
-    let mut pair = roomy_pair();
-    pair.separate();
-    pair.run_for(millis(5000));
-    let (before, began) = (syncs(&pair, A), pair.now());
-    pair.write(A, 1);
-    assert_eq!((syncs(&pair, A) - before, pair.status(A).changed_blocks), (1, 1));
-    assert!(pair.now() - began < millis(5), "{:?}", pair.now() - began);
+    for (format, side_by_side) in [(7, 1), (8, 2)] {
+        let mut pair = roomy_pair_with_format(format);
+        pair.separate();
+        pair.run_for(millis(5000));
+        let (before, began) = (syncs(&pair, A), pair.now());
+        let write = pair.begin_write(A, 1);
+        pair.until(|world| world.node(A).unwrap().status().counters.disk_syncs_total > before);
+        assert_eq!(syncs(&pair, A) - before, side_by_side);
+        pair.wait_for(write).unwrap();
+        assert_eq!((syncs(&pair, A) - before, pair.status(A).changed_blocks), (side_by_side, 1));
+        assert!(pair.now() - began < millis(5), "{:?}", pair.now() - began);
+    }
 }
 
 #[test]

@@ -14,9 +14,14 @@ const ROUND_TRIP: Duration = Duration::from_millis(4);
 
 /// These sides have each written nearly all blocks alone, and the resync is paused.
 fn after_a_long_cut(writers: &[Side]) -> Pair {
+    after_a_long_cut_with_format(writers, twinvol_store::FORMAT)
+}
+
+fn after_a_long_cut_with_format(writers: &[Side], format: u32) -> Pair {
     let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * CHUNK_BLOCKS));
     let mut setup = Setup::new(1, Layout { volume_blocks: BLOCKS * CHUNK_BLOCKS, blocks });
     (setup.config.slice_blocks, setup.link_latency) = (1, ROUND_TRIP / 2);
+    setup.config.store.newest_format = format;
     let mut pair = Pair::level_with(setup);
     pair.limit_resync(Some(0));
     pair.separate();
@@ -124,13 +129,16 @@ fn a_cut_among_the_marks_leaves_such_a_write_in_both_volumes_and_no_divergence()
 
 #[test]
 fn a_leader_that_has_restarted_sends_no_mark_twice() {
-    let mut pair = after_a_long_cut(&[A]);
-    pair.heal_until(State::Resyncing);
-    pair.run_for(millis(100));
-    pair.separate();
-    pair.power_cycle(A);
-    let syncs = |pair: &Pair| pair.status(B).counters.disk_syncs_total;
-    let before = syncs(&pair);
-    pair.heal_until(State::Resyncing);
-    assert!(syncs(&pair) - before < u64::from(BLOCKS) / 16, "{}", syncs(&pair) - before);
+    for (format, syncs_per_commit) in [(7, 1), (8, 2)] {
+        let mut pair = after_a_long_cut_with_format(&[A], format);
+        pair.heal_until(State::Resyncing);
+        pair.run_for(millis(100));
+        pair.separate();
+        pair.power_cycle(A);
+        let syncs = |pair: &Pair| pair.status(B).counters.disk_syncs_total;
+        let before = syncs(&pair);
+        pair.heal_until(State::Resyncing);
+        let commits = (syncs(&pair) - before) / syncs_per_commit;
+        assert!(commits < u64::from(BLOCKS) / 16, "{commits}");
+    }
 }
