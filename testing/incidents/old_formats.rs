@@ -111,6 +111,7 @@ fn opens_whole(commit: &str) -> Pair {
     pair.nodes().into_iter().for_each(assert_has_both_versions);
 
     // Now they have today's formats.
+    wait_for_twins(&pair);
     pair.nodes().into_iter().for_each(Node::stop);
     pair.start();
     pair.wait_for("connected");
@@ -154,7 +155,22 @@ fn a_write_that_only_memo_6_has_is_put_back_as_store_6_is_converted() {
 
 #[test]
 fn directories_with_store_7_and_memo_6_open_whole_with_their_map_growth_and_snapshot() {
-    for node in opens_whole("310ae4ea-swept").nodes() {
+    opens_whole_with_snapshot("310ae4ea-swept");
+}
+
+#[test]
+fn directories_of_release_0_3_0_open_whole_and_take_store_8() {
+    opens_whole_with_snapshot("db6b3e52-swept");
+    stays_diverged("db6b3e52");
+}
+
+#[test]
+fn directories_with_store_8_open_whole() {
+    opens_whole_with_snapshot("store-8-swept");
+}
+
+fn opens_whole_with_snapshot(commit: &str) {
+    for node in opens_whole(commit).nodes() {
         let uri = node.uri().address.export("depot@kept");
         let mut snapshot = node.connect(&uri, twinvol_rig::PATIENCE).unwrap();
         assert_eq!(fillings(&snapshot.read(0, 9 * 4096).unwrap()), [1, 2, 2, 1, 1, 1, 1, 1, 0]);

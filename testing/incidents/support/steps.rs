@@ -173,6 +173,13 @@ pub(crate) fn snapshot(pair: &Pair, node: &Node) -> PathBuf {
     snapshot
 }
 
+/// A store takes format 8 just after its first meeting.
+pub(crate) fn wait_for_twins(pair: &Pair) {
+    wait_until("both stores have format 8", || {
+        pair.nodes().iter().all(|node| node.status()["store_format"] == 8)
+    });
+}
+
 pub(crate) fn wait_for_rest(node: &Node) {
     wait_until("the disk rests", || {
         let syncs = node.count("disk_syncs_total");

@@ -52,7 +52,8 @@ struct SimFile {
 
 impl SimFile {
     fn pages(&self) -> usize {
-        self.visible.len() - self.holes.len()
+        // A power loss may have taken back the growth in which some lay.
+        self.visible.len() + self.holes.range(self.visible.len()..).count() - self.holes.len()
     }
 
     /// Makes only the latest changes durable. No earlier one can then land on the same pages.
@@ -78,6 +79,9 @@ pub(crate) struct SimDisk {
     capacity_pages: Option<usize>,
     /// The share of all writes, syncs and reservations that find no room, even in reserved space.
     pub(crate) refused_percent: u8,
+    /// One of them has.
+    pub(crate) has_refused: bool,
+    pub(crate) has_had_stretch: bool,
 }
 
 fn pages(bytes: u64) -> usize {
@@ -206,7 +210,7 @@ impl SimDisk {
             }
             Op::Refill { .. } => unreachable!("this disk reports no holes"),
             Op::Punch { file, offset, bytes } => {
-                for index in pages(offset)..pages(offset + bytes) {
+                for index in pages(offset)..pages(offset + bytes).min(self.length_of(file)) {
                     self.change(file, Change::Page(index, Bytes::from_static(&ZEROS)));
                     self.files[file as usize].holes.insert(index);
                 }
@@ -241,6 +245,7 @@ impl SimDisk {
     /// An operation that found no room. A sync drops pages as Linux does: they can still be read,
     /// and later syncs succeed without saving them.
     pub(crate) fn refuse(&mut self, op: Op, issued: Moment, rng: &mut Rng) {
+        self.has_refused = true;
         if let Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } = &op {
             self.files[*file as usize].failed.extend((pages(*offset)..).zip(split(parts.clone())));
         }
@@ -368,13 +373,43 @@ impl SimDisk {
         change.apply(&mut file.visible);
     }
 
-    /// Two pages of one file's records are damaged, and neither has been written again.
+    pub(crate) fn length_of(&self, file: File) -> usize {
+        self.files[file as usize].visible.len()
+    }
+
+    /// These pages give errors, or else this byte. Returns what they held.
+    pub(crate) fn ruin(
+        &mut self,
+        file: File,
+        pages: std::ops::Range<usize>,
+        filling: Option<u8>,
+    ) -> Vec<Bytes> {
+        self.has_had_stretch = true;
+        let (file, mut held) = (&mut self.files[file as usize], Vec::new());
+        for index in pages.start..pages.end.min(file.durable.len()) {
+            if file.holes.contains(&index) {
+                continue;
+            }
+            held.extend(file.visible[index].iter().chain(&file.durable[index]).cloned());
+            let Some(byte) = filling else {
+                file.unreadable.insert(index);
+                continue;
+            };
+            let change = Change::Page(index, vec![byte; BLOCK_BYTES].into());
+            change.apply(&mut file.durable);
+            change.apply(&mut file.visible);
+        }
+        held.dedup();
+        held
+    }
+
+    /// Two pages of one file's records are damaged, or one beside a stretch, and none has been written again.
     pub(crate) fn may_be_beyond_parity(&self) -> bool {
         self.files.iter().any(|file| {
             let lasts = |(index, page): &(&usize, &Bytes)| {
                 file.durable.get(**index).is_some_and(|it| it.as_ref() == Some(*page))
             };
-            file.flipped.iter().filter(lasts).count() >= 2
+            file.flipped.iter().filter(lasts).count() + usize::from(self.has_had_stretch) >= 2
         })
     }
 }

@@ -25,6 +25,8 @@ pub enum Extra {
     /// Only some reads fail, or return wrong bytes, under the sweep and under a start too.
     /// Every other seed has snapshots.
     BadReads,
+    /// A bad stretch of up to 1 MiB strikes each disk once, in any file. Every other seed has snapshots.
+    Stretches,
     /// With `--service`: faults that chance seldom combines, and a node must sell before all are mended.
     Combined,
 }

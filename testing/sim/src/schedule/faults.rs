@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use twinvol_mirror::{Command, State};
+use twinvol_store::STRETCH_BLOCKS;
+use twinvol_store::disk::File;
 
 use super::{Act, Kind, Schedule, pick, swarm};
 use crate::{Extra, Side};
@@ -112,6 +114,20 @@ impl Schedule {
                 let block = pick(rng, &world.layout().blocks);
                 world.make_unreadable(side, block, rng.bool());
                 &[]
+            }
+            Act::BadStretch => {
+                let file =
+                    if rng.bool() { File::Log as usize } else { rng.usize(..File::ALL.len()) };
+                let (percent, pages) =
+                    (rng.usize(..130).saturating_sub(30), pick(rng, &[2, 20, STRETCH_BLOCKS]));
+                world.ruin_stretch(
+                    side,
+                    file,
+                    percent,
+                    pages,
+                    pick(rng, &[None, Some(0), Some(0xd5)]),
+                );
+                if world.state(side).is_none() { &[Mend::Restart(side)] } else { &[] }
             }
             Act::DamageRecords if spare_disk => {
                 world.damage_records(side);

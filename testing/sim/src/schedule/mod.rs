@@ -89,6 +89,7 @@ enum Act {
     DamageBlock,
     BadSector,
     DamageRecords,
+    BadStretch,
     BackUpOrRestore,
     /// A backup, a few more writes, a cut, and a restore of that backup, which then serves alone.
     RollBack,
@@ -317,8 +318,18 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
-    let beside_snapshots =
-        [Extra::BadReads, Extra::Deposits, Extra::Growth, Extra::Ordering, Extra::Shipped];
+    // As beside a peer of 0.3.0.
+    if seed % 7 == 6 && !has(Extra::Stretches) {
+        setup.config.store.newest_format = 7;
+    }
+    let beside_snapshots = [
+        Extra::BadReads,
+        Extra::Deposits,
+        Extra::Growth,
+        Extra::Ordering,
+        Extra::Shipped,
+        Extra::Stretches,
+    ];
     let has_snapshots =
         has(Extra::Snapshots) || (beside_snapshots.into_iter().any(has) && seed % 2 == 1);
     if has(Extra::Shipped) {
@@ -346,6 +357,9 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
     }
     if has(Extra::BadReads) {
         acts.push((Act::FailReads, rng.u32(3..=20)));
+    }
+    if has(Extra::Stretches) {
+        acts.push((Act::BadStretch, rng.u32(3..=20)));
     }
     if has_snapshots {
         let weights = [(Act::Snapshot, 30), (Act::Release, 8), (Act::ReadImage, 30)];

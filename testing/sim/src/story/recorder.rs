@@ -108,6 +108,7 @@ steps! {
     damage_block(side: Side, block: u32, every_version: bool) -> bool;
     make_unreadable(side: Side, block: u32, every_version: bool) -> bool;
     damage_records(side: Side) -> bool;
+    ruin_stretch(side: Side, file: usize, percent: usize, pages: usize, filling: Option<u8>) -> bool;
     attach(side: Side, empty: bool) -> bool;
     empty_disk(side: Side);
     misname_disk(side: Side, mistake: u8);

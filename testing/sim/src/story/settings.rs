@@ -97,6 +97,7 @@ reserve_blocks,
 
     config.history_generations,
     config.slice_blocks,
+    config.store.newest_format,
     config.store.overlap_blocks,
     config.store.growth_blocks,
     config.store.paging.min_log_blocks,
