@@ -1,5 +1,5 @@
 //! A store of any format by itself, with its superblocks, log, checkpoint or pages damaged or forged.
-//! If it opens, it is read while stopped, converted if it is older, and then written to and swept.
+//! If it opens, it is read while stopped, converted if it is older, and then written to, swept and given its twins.
 #![no_main]
 
 use std::sync::LazyLock;
@@ -18,15 +18,22 @@ macro_rules! fixture {
     };
 }
 
-static DISKS: LazyLock<[MemoryDisk; 4]> = LazyLock::new(|| {
-    [fixture!("format-7"), fixture!("format-6"), fixture!("aged-6"), fixture!("three-commits-6")]
-        .map(MemoryDisk::unpack)
+static DISKS: LazyLock<[MemoryDisk; 5]> = LazyLock::new(|| {
+    [
+        fixture!("format-7"),
+        fixture!("format-6"),
+        fixture!("aged-6"),
+        fixture!("three-commits-6"),
+        fixture!("format-8"),
+    ]
+    .map(MemoryDisk::unpack)
 });
 
 #[derive(arbitrary::Arbitrary, Debug)]
 enum Sample {
     Paged,
     Older(OlderSample),
+    Twinned,
 }
 
 #[derive(arbitrary::Arbitrary, Debug)]
@@ -42,6 +49,7 @@ impl Sample {
         let mut carried: Vec<Vec<u8>> = Vec::new();
         let index = match self {
             Sample::Paged => 0,
+            Sample::Twinned => 4,
             Sample::Older(OlderSample::EveryRecord) => 1,
             Sample::Older(OlderSample::Aged) => 2,
             Sample::Older(OlderSample::Behind(commit, edit)) => {
@@ -108,6 +116,7 @@ libfuzzer_sys::fuzz_target!(|input: (Sample, Damage, Vec<Damage>)| {
     let Ok(found) = recover(disk, &carried, true) else { return };
     let blocks = found.volume_blocks().min(30);
     let Ok(mut store) = found.start(disk, Tuning::tiny()) else { return };
+    store.allow_format(twinvol_store::FORMAT);
     let volume = store.contents().volume();
     for block in (0..blocks).step_by(4) {
         if store.room(1) == Room::Yes {

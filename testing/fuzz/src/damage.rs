@@ -82,7 +82,8 @@ fn forge(disk: &mut MemoryDisk, place: Place, edit: &dyn Fn(&mut Vec<u8>)) -> Op
 
     let [old, new] = [old_hash, hash].map(|hash| postcard::to_stdvec(&hash).unwrap());
     for other in places(disk, &MAGICS).into_iter().filter(|_| old != new && old.len() > 4) {
-        let heads = parse(disk, other).filter(|_| [File::Blocks, File::Log].contains(&other.0));
+        let heads = parse(disk, other)
+            .filter(|_| [File::Blocks, File::Log, File::LogTwin].contains(&other.0));
         let at =
             heads.and_then(|(_, bytes)| bytes.windows(old.len()).take(64).position(|w| w == old));
         if let Some(at) = at {
