@@ -26,5 +26,6 @@ Naming the tries in the history was considered. The leader forgets a forwarded w
 
 ## Tests
 
-`a_write_whose_first_try_is_older_than_the_history_takes_effect_once` failed without the witness. It needs restarts, since a lone generation
-outlasts a link that has no feed. The EIO has only a unit test: a guest's write gave up before any script had made enough generations.
+`a_write_whose_first_try_is_older_than_the_history_takes_effect_once` failed before the fix. It needs restarts, since a lone generation
+outlasts a link that has no feed. It passes without the witness, as the follower now keeps a try that it cannot judge, and that leader can.
+So the witness and the EIO have only unit tests, in `writes/tries.rs`.
