@@ -187,9 +187,16 @@ fn taken_by(name: &str, node: &Node) -> u64 {
 pub(crate) fn bytes_beside_bounded_data(node: &Node, data_bytes: u64) -> u64 {
     let [log, map, blocks] = ["log", "map", "blocks"].map(|name| taken_by(name, node));
     assert!(log <= 12 * MIB && map <= 8 * MIB, "{log} bytes of log, and {map} of map");
+    assert!(taken_by("map-twin", node) <= 8 * MIB);
     assert!(blocks <= data_bytes + KEPT_READY_BYTES, "{blocks} bytes of slots");
-    let du =
-        ["-sB1", "--exclude=log", "--exclude=map", "--exclude=blocks", text(&node.settings.dir)];
+    let du = [
+        "-sB1",
+        "--exclude=log",
+        "--exclude=map",
+        "--exclude=map-twin",
+        "--exclude=blocks",
+        text(&node.settings.dir),
+    ];
     tool("du", &du).split('\t').next().unwrap().parse().unwrap()
 }
 
