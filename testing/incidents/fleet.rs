@@ -582,3 +582,26 @@ fn a_retired_key_stays_refused_however_its_line_is_edited() {
     fleet.json(&["status"]);
     assert_mentions(&fs::read_to_string(&keys).unwrap(), &format!("\n{old} {rotated}"));
 }
+
+/// U32.
+#[test]
+fn retired_keys_stay_refused_in_joined_lines_and_in_a_file_that_windows_has_saved() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let keys = fleet.file("inventory.keys");
+    let (a, b, new) = (pair.key(Side::A), pair.key(Side::B), fleet.keygen("new").1);
+    fs::write(&keys, format!("{a} {new} {b} {new}")).unwrap();
+    let nodes = &fleet.json(&["status"]).1["pairs"][0]["nodes"];
+    assert!(nodes[0]["status"].is_null() && nodes[1]["status"].is_null(), "{nodes}");
+
+    fs::remove_file(&keys).unwrap();
+    let rotated = pair.a.run("rotate-key", &[]).ok();
+    pair.b.run("trust", &[rotated.trim()]).ok();
+    pair.a.run("rotate-key", &["--finish"]).ok();
+    for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+        let encode = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(to_bytes));
+        fs::write(&keys, encode("\u{feff}# keys")).unwrap();
+        assert_eq!([0, 0], [0; 2].map(|_| fleet.json(&["status"]).0));
+        assert!(fs::read(&keys).unwrap() == encode(&format!("\u{feff}# keys\n{a} {rotated}")));
+    }
+}

@@ -1,5 +1,6 @@
 //! The files that people edit, as their editors save them: UTF-8, or UTF-16 with a byte order mark.
 
+use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
 
@@ -15,6 +16,20 @@ pub fn read(path: &Path) -> io::Result<String> {
 /// becomes [`char::REPLACEMENT_CHARACTER`].
 pub fn read_lossy(path: &Path) -> io::Result<String> {
     decode(&fs::read(path)?, false)
+}
+
+/// Adds whole lines in the file's own encoding, with one write. An editor may have left its last line open.
+pub fn append(path: &Path, lines: &str) -> io::Result<()> {
+    let before = fs::read(path).unwrap_or_default();
+    let (text, encoding, _) = encoding_rs::UTF_8.decode(&before);
+    let lines = if text.is_empty() || text.ends_with('\n') { lines } else { &format!("\n{lines}") };
+    let bytes = match encoding.name() {
+        "UTF-16LE" => lines.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        "UTF-16BE" => lines.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        _ => Vec::from(lines),
+    };
+    let mut file = fs::OpenOptions::new().append(true).create(true).open(path)?;
+    file.write_all(&bytes).and_then(|()| file.sync_all())
 }
 
 /// Names the file. The `advice` is for one that cannot be read at all.

@@ -4,8 +4,7 @@
 //! Each line is `OLD NEW`, with comments and spaces as in the inventory. The file is only appended to, so
 //! commands may run together.
 
-use std::fs::{self, OpenOptions};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -38,15 +37,13 @@ pub(super) fn apply(path: &Path, inventory: &mut Inventory) -> Result<()> {
     endpoints.for_each(|it| it.key = latest(it.key, rotations.clone()));
     // A line that cannot be read may retire any key that is in it.
     for (text, line) in mistakes {
-        let mut entries = inventory.values_mut().flatten();
-        match entries
-            .find(|it| it.endpoint.as_ref().is_ok_and(|it| text.contains(&it.key.to_string())))
-        {
-            Some(entry) => entry.endpoint = Err(complaint(line)),
-            None => {
-                let entry = Entry { line, endpoint: Err(complaint(line)) };
-                inventory.insert(format!("keys:{line}"), vec![entry]);
-            }
+        let is_in_it = |it: &&mut Entry| {
+            it.endpoint.as_ref().is_ok_and(|it| text.contains(&it.key.to_string()))
+        };
+        let named = inventory.values_mut().flatten().filter(is_in_it);
+        if named.map(|it| it.endpoint = Err(complaint(line))).count() == 0 {
+            let entry = Entry { line, endpoint: Err(complaint(line)) };
+            inventory.insert(format!("keys:{line}"), vec![entry]);
         }
     }
     Ok(())
@@ -68,11 +65,7 @@ pub fn remember(path: &Path, pairs: &[Pair]) {
         return;
     }
     let path = beside(path);
-    // An editor may have left the last line open.
-    let is_open = fs::read(&path).is_ok_and(|it| it.last().is_some_and(|&last| last != b'\n'));
-    let lines = if is_open { format!("\n{lines}") } else { lines };
-    let file = OpenOptions::new().append(true).create(true).open(&path);
-    if let Err(error) = file.and_then(|mut it| it.write_all(lines.as_bytes()).and(it.sync_all())) {
+    if let Err(error) = text::append(&path, &lines) {
         eprintln!(
             "WARNING: cannot write {} ({error}), so a node's old key still passes; correct the inventory.",
             path.display()
