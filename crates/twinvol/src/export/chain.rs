@@ -12,12 +12,11 @@ use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
-use super::full::{self, ReadSnapshot};
 use super::image::Image;
+use super::mark;
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
-use super::tables::Tables;
+use super::restored::{Layer, Likeness, ReadSnapshot, Restored};
 
-const SECTOR_BYTES: usize = 512;
 /// A longer one has a loop.
 const LONGEST_CHAIN: usize = 10_000;
 const REMEDY: &str = "name the right one with --backing, or take a full backup";
@@ -69,10 +68,14 @@ pub(super) fn format_of_full(file: &Path) -> Format {
     expected.or(Format::by_name(file)).unwrap_or(Format::Raw)
 }
 
-/// Whether it is a qcow2 image of that length, with no older one under it.
-pub(super) fn is_full_of_length(file: &Path, length: u64) -> bool {
-    file.metadata().is_ok_and(|it| it.len() == length)
-        && header_of(file).is_ok_and(|it| it.is_some_and(|it| it.label.backing.is_empty()))
+/// Whether it is a qcow2 image of nothing but zeros, with no older one under it.
+pub(super) fn is_blank_qcow2(file: &Path) -> bool {
+    let is_blank = || {
+        let layers = vec![Layer::new(File::open(file)?, Format::Qcow2)?];
+        Restored { layers, lacks_base: false }.is_blank()
+    };
+    header_of(file).is_ok_and(|it| it.is_some_and(|it| it.label.backing.is_empty()))
+        && is_blank().unwrap_or(false)
 }
 
 /// Before a name is given to a backup. One that is missing under a chain may be made again.
@@ -117,8 +120,7 @@ pub(super) fn label(
     );
     let older = beside(&args.file, &backing);
     let format = format_of(&older, since)?;
-    check_chain(&args.file, older.clone(), format, since, read)?;
-    check_is_of(&older, format, since, read)?;
+    check_is_of(&older, follow(&args.file, older.clone(), format, since)?, since, read)?;
     let snapshot = snapshot.map(SnapshotReport::copy_id).transpose()?;
     Ok(Label { format, backing, snapshot, since: Some((since.copy_id()?, since.size_bytes)) })
 }
@@ -189,47 +191,68 @@ fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {
     Ok(format)
 }
 
-/// Each backup under the new `file` must be whole, as far down as they are at hand.
-fn check_chain(
+/// The backups under a new one, as far down as they are at hand.
+struct Chain {
+    files: Vec<(PathBuf, Format)>,
+    lacks_base: bool,
+    /// The newest one is an increment, and its header names the right snapshot.
+    is_labelled: bool,
+    /// Nothing shows that a file has been rewritten or exchanged since `export` wrote it.
+    is_as_exported: bool,
+}
+
+/// Each backup under the new `file` must be whole.
+fn follow(
     file: &Path,
     mut older: PathBuf,
     mut format: Format,
     since: &SnapshotReport,
-    read: ReadSnapshot,
-) -> Result<()> {
-    let (mut size_bytes, mut above) = (since.size_bytes, Vec::new());
-    for _ in 0..LONGEST_CHAIN {
+) -> Result<Chain> {
+    let mut chain =
+        Chain { files: Vec::new(), lacks_base: false, is_labelled: false, is_as_exported: true };
+    let (mut snapshot, mut size_bytes) = (Some(since.copy_id()?), since.size_bytes);
+    for depth in 0..LONGEST_CHAIN {
         ensure!(
             !is_same(&older, file),
             "the changes need the backup of {} and all under it, so they cannot take its place; \
              choose another name",
             since.name
         );
-        let Some(length) = length_of(&older)? else { return Ok(()) };
+        let Some(length) = length_of(&older)? else {
+            return Ok(Chain { lacks_base: true, ..chain });
+        };
         let broken = format!("{} is cut short, compressed or no backup; {REMEDY}", older.display());
+        // A FIFO would never open.
+        ensure!(older.is_file(), broken);
+        let opened = File::open(&older).with_context(|| cannot_read(&older))?;
+        let mark = mark::shows(&opened, snapshot);
+        // A base with no mark is compared once, when it is the newest.
+        let is_sound_base = mark.unwrap_or(depth > 0);
+        chain.files.push((older.clone(), format));
         if format == Format::Raw {
-            ensure!(length.is_multiple_of(BLOCK_BYTES as u64), broken);
             // `qemu-img rebase` may have put an increment over a base from before a growth.
-            let is_whole = length >= size_bytes
-                || (!above.is_empty()
-                    && (full::marked_snapshot(&File::open(&older)?).is_some()
-                        || has_all_beyond(length, &above, since, read)?));
-            ensure!(is_whole, broken);
-            return Ok(());
+            let may_be_whole = length >= size_bytes || !chain.is_as_exported;
+            ensure!(may_be_whole && length.is_multiple_of(BLOCK_BYTES as u64), broken);
+            chain.is_as_exported &= is_sound_base;
+            return Ok(chain);
         }
         let header = header_of(&older).with_context(|| cannot_read(&older))?;
         let header = header.filter(|it| length >= it.least_file_bytes).context(broken)?;
         ensure!(
-            !header.has_gaps(&File::open(&older)?)?,
+            !header.has_gaps(&opened)?,
             "{} has zeros in the place of unreadable blocks; make it again, or take a full backup",
             older.display()
         );
-        let label = header.label;
+        let Header { label, is_as_exported, .. } = header;
+        let is_labelled = label.snapshot == snapshot;
+        chain.is_as_exported &= is_as_exported && is_labelled && mark != Some(false);
         if label.backing.is_empty() {
-            return Ok(());
+            chain.is_as_exported &= is_sound_base;
+            return Ok(chain);
         }
+        chain.is_labelled |= depth == 0 && is_labelled;
+        snapshot = label.since.map(|it| it.0);
         size_bytes = label.since.map_or(BLOCK_BYTES as u64, |it| it.1);
-        above.push(older.clone());
         // Or the path would grow with each file.
         let directory = older.with_file_name(".").canonicalize()?;
         (older, format) = (directory.join(OsStr::from_bytes(&label.backing)), label.format);
@@ -237,48 +260,36 @@ fn check_chain(
     bail!("the backups under {} lie over each other in a loop; {REMEDY}", older.display())
 }
 
-/// Whether those increments have all of the snapshot's data from that offset on, and so need no more of a base.
-fn has_all_beyond(
-    from: u64,
-    increments: &[PathBuf],
-    snapshot: &SnapshotReport,
-    read: ReadSnapshot,
-) -> Result<bool> {
-    let mut all = increments.iter().map(|it| Tables::open(it)).collect::<io::Result<Vec<_>>>()?;
-    let mut has_all = true;
-    read(snapshot.copy_id()?, &mut |offset, data| {
-        let sectors = data.unwrap_or(&[1; BLOCK_BYTES]).chunks(SECTOR_BYTES);
-        for (sector, at) in sectors.zip((offset..).step_by(SECTOR_BYTES)) {
-            if has_all && at >= from && sector.iter().any(|&it| it != 0) {
-                let mut found = all.iter_mut().map(|it| it.has_own(at));
-                has_all = found.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?;
-            }
-        }
-        Ok(())
-    })?;
-    Ok(has_all)
-}
-
+/// A header goes on naming its snapshot whatever QEMU folds into that file or from under it. So a chain
+/// that is not as `export` has left it is compared with the snapshot.
 fn check_is_of(
     older: &Path,
-    format: Format,
+    Chain { files, lacks_base, is_labelled, is_as_exported }: Chain,
     since: &SnapshotReport,
     read: ReadSnapshot,
 ) -> Result<()> {
-    if length_of(older)?.is_none() {
+    if is_as_exported {
         return Ok(());
     }
-    let increment =
-        header_of(older)?.filter(|it| format == Format::Qcow2 && !it.label.backing.is_empty());
-    let is_right = match increment {
-        Some(it) => it.label.snapshot == Some(since.copy_id()?),
-        None => full::is_of(older, format, since, read)?,
+    let layer = |(path, format): &(PathBuf, Format)| {
+        File::open(path).and_then(|it| Layer::new(it, *format)).with_context(|| cannot_read(path))
+    };
+    let layers = files.iter().map(layer).collect::<Result<_>>()?;
+    let is_right = match (Restored { layers, lacks_base }).compare(since, read)? {
+        Likeness::Equal => true,
+        Likeness::EqualSoFar => is_labelled,
+        Likeness::Different => false,
     };
     ensure!(
         is_right,
-        "{} is the backup of another snapshot than today's {}, or of none; {REMEDY}",
+        "{} is the backup of another snapshot than today's {}, or of none{}; {REMEDY}",
         older.display(),
-        since.name
+        since.name,
+        if is_labelled {
+            ", since it or a file under it has been changed or cut short"
+        } else {
+            ""
+        }
     );
     Ok(())
 }

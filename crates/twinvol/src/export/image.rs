@@ -20,7 +20,7 @@ use super::overlay::Overlay;
 use super::qcow2::{Format, Label};
 use super::run::Run;
 use super::stream::Stream;
-use super::{chain, full};
+use super::{chain, mark};
 use crate::args;
 
 const BLANK: &str = "this image would be blank, and the earlier one is not";
@@ -286,16 +286,15 @@ impl<'a> Image<'a> {
         check_file(args)?;
         self.check_spoils_no_chain()?;
         let _or_it_is_compared =
-            self.snapshot.filter(|_| !has_gaps).map(|it| full::mark(draft.file(), it));
+            self.snapshot.filter(|_| !has_gaps).map(|it| mark::set(draft.file(), it));
         ensure!(
             Occupant::of(&args.file).is_none_or(|it| Some(it) == self.earlier),
             "{} was written during this export, and may be newer, so it is left as it is; export again",
             args.file.display()
         );
         // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
-        let is_as_blank =
-            self.format == Format::Qcow2 && chain::is_full_of_length(&args.file, length);
-        if self.data_bytes == 0 && args.since.is_none() && !is_as_blank && has_data(&args.file) {
+        let is_as_blank = || self.format == Format::Qcow2 && chain::is_blank_qcow2(&args.file);
+        if self.data_bytes == 0 && args.since.is_none() && has_data(&args.file) && !is_as_blank() {
             self.admit_flaw(BLANK)?;
         }
         self.keep_image_of_lost_machine().map_err(failed)?;

@@ -23,6 +23,7 @@ pub(super) const MAX_BACKING_NAME_BYTES: usize = 1023;
 const BACKING_FORMAT: u32 = 0xe279_2aca;
 /// An extension of our own, which QEMU passes over.
 const SNAPSHOT: u32 = u32::from_be_bytes(*b"twin");
+const FEATURE_NAMES: u32 = 0x6803_f857;
 const BITMAPS: u32 = 0x2385_2875;
 const BITMAP_NAME: [u8; 8] = *b"complete";
 /// Its name if zeros stand in for unreadable blocks. A stream's header has gone before that is known.
@@ -64,6 +65,8 @@ pub(super) struct Header {
     /// A shorter file lacks something that the header points to.
     pub(super) least_file_bytes: u64,
     directory_end: u64,
+    /// QEMU writes the header anew, with fields or extensions of its own, whenever it opens the file to write.
+    pub(super) is_as_exported: bool,
 }
 
 impl Label {
@@ -128,7 +131,11 @@ impl Header {
         let l1_end = long(header, 40)?.saturating_add(u64::from(word(header, 36)?) * 8);
         let directory = long(bitmaps, 16).zip(long(bitmaps, 8));
         let directory_end = directory.map_or(0, |(at, length)| at.saturating_add(length));
-        Some(Header { label, least_file_bytes: l1_end.max(directory_end), directory_end })
+        let is_as_exported = word(header, 100) == Some(small(FIXED_BYTES as u64))
+            && find_extension(header, FEATURE_NAMES).is_none()
+            && !bitmaps.is_empty();
+        let least_file_bytes = l1_end.max(directory_end);
+        Some(Header { label, least_file_bytes, directory_end, is_as_exported })
     }
 
     /// Whether zeros stand in for unreadable blocks in the whole file that has this header.

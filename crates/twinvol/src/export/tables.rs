@@ -2,9 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use super::qcow2::{HAS_SUBCLUSTERS, READS_AS_ZEROS, long, word};
 
@@ -13,7 +11,7 @@ const COMPRESSED: u64 = 1 << 62;
 const SUBCLUSTERS: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
+pub(super) enum Place {
     /// In the older backup.
     Below,
     Zeros,
@@ -22,7 +20,6 @@ enum Place {
 }
 
 pub(super) struct Tables {
-    file: File,
     pub(super) size_bytes: u64,
     cluster_bytes: u64,
     has_subclusters: bool,
@@ -32,14 +29,13 @@ pub(super) struct Tables {
 }
 
 impl Tables {
-    pub(super) fn open(path: &Path) -> io::Result<Tables> {
-        let (file, mut header) = (File::open(path)?, [0; 80]);
+    pub(super) fn of(file: &File) -> io::Result<Tables> {
+        let mut header = [0; 80];
         file.read_exact_at(&mut header, 0)?;
         let bits = word(&header, 20).filter(|it| (9..=21).contains(it));
         let [size_bytes, l1_offset, features] =
             [24, 40, 72].map(|at| long(&header, at).unwrap_or(0));
         Ok(Tables {
-            file,
             size_bytes,
             cluster_bytes: 1 << bits.ok_or(ErrorKind::InvalidData)?,
             has_subclusters: word(&header, 4) >= Some(3) && features & HAS_SUBCLUSTERS != 0,
@@ -48,29 +44,26 @@ impl Tables {
         })
     }
 
-    fn load(&mut self, index: u64) -> io::Result<&[u8]> {
+    fn load(&mut self, file: &File, index: u64) -> io::Result<&[u8]> {
         if self.l2.as_ref().is_none_or(|it| it.0 != index) {
             let mut entry = [0; 8];
-            self.file.read_exact_at(&mut entry, self.l1_offset.saturating_add(index * 8))?;
+            read_padded(file, &mut entry, self.l1_offset.saturating_add(index * 8))?;
             let at = u64::from_be_bytes(entry) & OFFSET;
             let mut table = vec![0; if at == 0 { 0 } else { narrow(self.cluster_bytes) }];
-            self.file.read_exact_at(&mut table, at)?;
+            read_padded(file, &mut table, at)?;
             self.l2 = Some((index, table));
         }
         Ok(self.l2.as_ref().map_or(&[], |it| &it.1))
     }
 
     /// Where that byte is, and the end of the run that is placed like it.
-    fn find(&mut self, offset: u64) -> io::Result<(Place, u64)> {
-        if offset >= self.size_bytes {
-            return Ok((Place::Below, u64::MAX));
-        }
+    pub(super) fn find(&mut self, file: &File, offset: u64) -> io::Result<(Place, u64)> {
         let (cluster, has_subclusters) = (self.cluster_bytes, self.has_subclusters);
         let (entry_bytes, unit) =
             if has_subclusters { (16, cluster / SUBCLUSTERS) } else { (8, cluster) };
         let span = cluster / entry_bytes * cluster;
         let (table, at) =
-            (self.load(offset / span)?, narrow(offset % span / cluster * entry_bytes));
+            (self.load(file, offset / span)?, narrow(offset % span / cluster * entry_bytes));
         let Some(entry) = long(table, at) else {
             return Ok((Place::Below, (offset + 1).next_multiple_of(span)));
         };
@@ -88,38 +81,22 @@ impl Tables {
         };
         Ok((place, (offset + 1).next_multiple_of(unit)))
     }
+}
 
-    /// Whether a restore takes that byte from this file, and from no older one.
-    pub(super) fn has_own(&mut self, offset: u64) -> io::Result<bool> {
-        Ok(self.find(offset)?.0 != Place::Below)
-    }
-
-    /// Whether a file with no older one under it has that data there, or else zeros.
-    pub(super) fn has(&mut self, range: Range<u64>, data: Option<&[u8]>) -> io::Result<bool> {
-        let mut from = range.start;
-        while from < range.end {
-            let (place, end) = self.find(from)?;
-            let length = end.min(range.end) - from;
-            let wanted = data.map(|it| &it[narrow(from - range.start)..][..narrow(length)]);
-            let is_blank = |bytes: &[u8]| bytes.iter().all(|&it| it == 0);
-            let is_equal = match place {
-                Place::Below | Place::Zeros => wanted.is_none_or(is_blank),
-                Place::At(at) => {
-                    let mut found = vec![0; narrow(length)];
-                    self.file.read_exact_at(&mut found, at)?;
-                    wanted.map_or_else(|| is_blank(&found), |it| it == found)
-                }
-                Place::Compressed => false,
-            };
-            if !is_equal {
-                return Ok(false);
-            }
-            from += length;
+/// QEMU reads zeros beyond a file's end.
+pub(super) fn read_padded(file: &File, mut bytes: &mut [u8], mut at: u64) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match file.read_at(bytes, at) {
+            Ok(0) => break,
+            Ok(count) => (bytes, at) = (&mut bytes[count..], at + count as u64),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
         }
-        Ok(true)
     }
+    bytes.fill(0);
+    Ok(())
 }
 
 fn narrow(bytes: u64) -> usize {
-    usize::try_from(bytes).expect("a cluster or a buffer bounds it")
+    usize::try_from(bytes).expect("a cluster bounds it")
 }
