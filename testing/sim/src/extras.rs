@@ -27,6 +27,8 @@ pub enum Extra {
     BadReads,
     /// A bad stretch of up to 1 MiB strikes each disk once, in any file. Every other seed has snapshots.
     Stretches,
+    /// Both nodes have `trailing_memo` on.
+    TrailingMemo,
     /// With `--service`: faults that chance seldom combines, and a node must sell before all are mended.
     Combined,
 }

@@ -49,7 +49,9 @@ impl Condition {
             State::Separated => Condition::Separated,
             State::Resyncing => Condition::Resyncing,
             State::Connected if has_problems => Condition::Attention,
-            State::Connected if node.unsettled_copies().next().is_some() => Condition::Unsettled,
+            State::Connected if node.copies.iter().any(|it| it.is_unsettled()) => {
+                Condition::Unsettled
+            }
             State::Connected => Condition::Connected,
         });
         each.min().unwrap_or(Condition::Unreachable)

@@ -220,7 +220,7 @@ pub fn plan_releases(
             steps.push(Step::none(&pair.pair, outcome, detail));
         } else {
             steps.extend(copies.into_iter().map(|copy| {
-                if is_named(pair, copy) || copy.in_flight || copy.settled.is_some() {
+                if is_named(pair, copy) || !copy.is_unsettled() {
                     return release(pair, copy);
                 }
                 let detail = format!("copy {} is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy", copy.id);

@@ -197,13 +197,16 @@ impl Pair {
         Some(Duration::from_secs(by_date.min(one).min(other)))
     }
 
-    /// A line for each divergence copy: what it pins, and whether it is settled.
+    /// A line for each copy that may hold sales: what it pins, and whether it is settled.
     pub fn kept_copies(&self) -> impl Iterator<Item = String> {
-        self.copies().into_iter().filter(|it| !it.replica && !it.in_flight).map(|copy| {
-            let pinned = self.answering().map(|(_, report)| report.pinned_bytes(copy)).max();
-            let standing = if copy.settled.is_some() { "settled" } else { "unsettled" };
-            format!("copy {} is {standing}, and pins {}", copy.id, size(pinned.unwrap_or(0)))
-        })
+        self.copies()
+            .into_iter()
+            .filter(|it| !it.replica && (!it.in_flight || it.may_hold_sales))
+            .map(|copy| {
+                let pinned = self.answering().map(|(_, report)| report.pinned_bytes(copy)).max();
+                let standing = if copy.settled.is_some() { "settled" } else { "unsettled" };
+                format!("copy {} is {standing}, and pins {}", copy.id, size(pinned.unwrap_or(0)))
+            })
     }
 
     /// On either node, oldest first.

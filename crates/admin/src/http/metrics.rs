@@ -62,7 +62,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("resync_remaining_bytes", block_bytes(status.resync_remaining_blocks), "Left to move, in both directions"),
         ("generations", status.history.len() as u64, "Entries in the generation history"),
         ("copies", report.held_copies().count() as u64, "Divergence copies that await release"),
-        ("unsettled_copies", report.unsettled_copies().count() as u64, "Divergence copies whose sales nobody has dealt with"),
+        ("unsettled_copies", report.copies.iter().filter(|it| it.is_unsettled()).count() as u64, "Copies whose sales nobody has dealt with"),
         ("copy_pinned_bytes", report.copy_pinned_bytes.values().sum(), "The most that releasing all divergence copies would free"),
         ("partial_copies", report.copies.iter().filter(|copy| copy.partial).count() as u64, "Listed copies that never arrived whole"),
         ("doubt_copies", status.doubt_copies.len() as u64, "Copies of writes that were in flight"),

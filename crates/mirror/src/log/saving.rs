@@ -5,7 +5,7 @@ use twinvol_memo::{Key, Sealed};
 use twinvol_store::{Record, Ticket};
 
 use super::state::Log;
-use crate::api::{Entropy, SaveId};
+use crate::api::{Entropy, SaveId, SaveKind};
 use crate::durability::Save;
 use crate::notes::{KEY, OUTAGE, OWN_SAVES};
 
@@ -121,7 +121,9 @@ impl Log {
             self.saving.stranded.clear();
         }
         let save = self.saving.hand_over(self.now, durable)?;
-        self.naming.handed_over(save.id, durable, self.durability().memo_is_late());
+        if save.kind != SaveKind::Written {
+            self.naming.handed_over(save.id, durable, self.durability().memo_is_late());
+        }
         Some(save)
     }
 

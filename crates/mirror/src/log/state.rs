@@ -85,7 +85,7 @@ impl Log {
     }
 
     pub(crate) fn retune(&mut self, new: &Config) {
-        // A trailing memo keeps no track of which writes a commit has.
+        // No write may go by a memo that was fresh under the old setting.
         if new.trailing_memo != self.settings.trailing_memo {
             self.uncover();
         }

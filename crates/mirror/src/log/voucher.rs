@@ -1,7 +1,7 @@
 //! Who vouches for the writes that have been answered. As a rule the memo does. If that is late, a write waits
 //! until a later commit vouches for it.
 //!
-//! A note in the store says which. It names a run, since 0.2.0 leaves it as it is. A trailing memo has none.
+//! A note in the store says which. It names a run, since 0.2.0 leaves it as it is.
 
 use bytes::Bytes;
 use twinvol_store::{Contents, Record};
@@ -32,7 +32,7 @@ impl Log {
         let is_late = self.memo_is_slow();
         let is_due = is_late || self.ticket() > self.store.closed();
         let voucher = if is_late { Voucher::MemoOrCommit } else { Voucher::Memo };
-        let bytes = voucher.note(run.filter(|_| !self.settings.trailing_memo)).unwrap_or_default();
+        let bytes = voucher.note(run).unwrap_or_default();
         if is_due && self.store.contents().note(VOUCHER) != bytes {
             self.append(Record::Note { key: VOUCHER, bytes });
             self.saving.vouching.noted = self.ticket();
@@ -50,6 +50,6 @@ impl Log {
     }
 
     pub(super) fn memo_is_slow(&self) -> bool {
-        self.settings.trailing_memo || self.durability().memo_may_soon_be_late()
+        self.durability().memo_may_soon_be_late()
     }
 }

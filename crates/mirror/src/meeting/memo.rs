@@ -53,6 +53,9 @@ pub(super) struct MemoPart {
     #[n(14)]
     #[cbor(default)]
     pub(super) was_down: bool,
+    /// Whether its memo trails, or did at its last crash. Earlier releases do not say.
+    #[n(15)]
+    pub(super) trails: Option<bool>,
 }
 
 impl MemoPart {
@@ -77,6 +80,7 @@ impl MemoPart {
             sent: versions.memo().sent().clone(),
             unsure: versions.memo().unsure().clone(),
             was_down: false,
+            trails: Some(versions.memo_trails()),
         }
     }
 

@@ -345,6 +345,7 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
         setup.config.patience = short.patience / part;
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
     }
+    setup.config.trailing_memo |= has(Extra::TrailingMemo);
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))

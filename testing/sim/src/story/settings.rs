@@ -92,6 +92,7 @@ reserve_blocks,
     config.hold_grace,
     config.last_disk_timeout,
     config.auto_merge,
+    config.trailing_memo,
     config.resync_batch_blocks,
     config.scrub_bytes_per_second,
 

@@ -234,24 +234,6 @@ fn carrying_gives_way_to_a_spent_budget_and_beside_a_much_faster_data_disk() {
 }
 
 #[test]
-fn a_trailing_memo_holds_up_no_sale_and_finds_a_rollback_once_it_has_caught_up() {
-    for (seed, (seller, struck, is_cut)) in (0..).zip(CASES) {
-        let mut setup = usual(seed);
-        setup.config.trailing_memo = true;
-        let mut pair = selling(setup, seller, is_cut);
-        let backup = pair.back_up(struck);
-        pair.hang_memo(struck, true);
-        let began = pair.now();
-        pair.write(seller, 1);
-        assert!(pair.now() < began + millis(50));
-        pair.hang_memo(struck, false);
-        pair.run_for(millis(120));
-        goes_back(&mut pair, struck, &backup);
-        assert!(pair.status(struck).outdated, "seed {seed}");
-    }
-}
-
-#[test]
 fn a_stopped_node_exports_a_sale_that_only_its_memo_has_and_the_memo_does_not_show_it() {
     let mut pair = selling(usual(6), A, true);
     let backup = pair.back_up(A);

@@ -183,6 +183,7 @@ mod tests {
             part_of: None,
             in_flight: true,
             under_holes: false,
+            may_hold_sales: true,
             on_one_disk: false,
         };
         // Each is listed twice, the second time more briefly.

@@ -1,0 +1,49 @@
+//! A [trailing memo](crate::Config::trailing_memo) may not name the last sales before a power loss. If the
+//! peer was down too and has lost them, they pass for writes in flight. So from a meeting of two nodes that were
+//! both down, until the pair is level, each copy of writes in flight is *unsettled*.
+
+use bytes::Bytes;
+use twinvol_store::Record;
+
+use super::catalogue::Listing;
+use super::state::Versions;
+use crate::notes::BLACKOUT;
+
+/// The salt of such a copy. Every release passes a salt on.
+const AFTER_BLACKOUT: u32 = 2;
+
+impl Listing {
+    pub(super) fn is_after_blackout(&self) -> bool {
+        self.doubt && self.salt == AFTER_BLACKOUT
+    }
+}
+
+impl Versions {
+    /// For the hello.
+    pub(crate) fn memo_trails(&self) -> bool {
+        self.log.memo_trails()
+    }
+
+    /// At a meeting. An earlier release does not say whether its memo trails, and gets an exact one.
+    pub(crate) fn hear_whether_memo_trails(&mut self, peers: Option<bool>, were_both_down: bool) {
+        self.log.allow_trailing(peers.is_some());
+        if were_both_down && (self.memo_trails() || peers == Some(true)) {
+            self.set_blackout(true);
+        }
+    }
+
+    pub(super) fn salt_for_writes_in_flight(&self) -> u32 {
+        if self.follows_blackout() { AFTER_BLACKOUT } else { 0 }
+    }
+
+    fn follows_blackout(&self) -> bool {
+        !self.contents().note(BLACKOUT).is_empty()
+    }
+
+    pub(super) fn set_blackout(&mut self, is_on: bool) {
+        if self.follows_blackout() != is_on && !self.memo().disk_is_out() {
+            let bytes = if is_on { Bytes::from_static(&[1]) } else { Bytes::new() };
+            self.log.append(Record::Note { key: BLACKOUT, bytes });
+        }
+    }
+}

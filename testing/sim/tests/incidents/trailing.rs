@@ -1,0 +1,235 @@
+//! T106. With `trailing_memo`, in a level pair, a reply needs only a fresh memo.
+
+use std::time::Duration;
+
+use twinvol_mirror::State;
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Backup, Layout, Pair, Setup};
+
+use crate::{filled_with, millis};
+
+/// The seller, and the node that is struck.
+const CASES: [(Side, Side); 4] = [(A, A), (A, B), (B, A), (B, B)];
+
+fn idle(setup: Setup) -> Pair {
+    let mut pair = filled_with(setup);
+    pair.set_memo_goes_too(false);
+    pair.run_for(millis(3000));
+    pair
+}
+
+fn usual(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.trailing_memo = true;
+    setup
+}
+
+fn in_burst(setup: Setup, seller: Side) -> Pair {
+    let mut pair = idle(setup);
+    (0..3).for_each(|_| _ = pair.write(seller, 1));
+    pair
+}
+
+fn is_found_out(pair: &mut Pair, side: Side, backup: &Backup) -> bool {
+    pair.cut_link();
+    pair.restore(backup);
+    pair.start(side);
+    pair.status(side).outdated
+}
+
+fn alarms(pair: &Pair) -> usize {
+    let count = |side| pair.status(side).losses.len() + pair.status(side).possible_losses.len();
+    count(A) + count(B)
+}
+
+#[test]
+fn a_burst_waits_for_no_sync_of_the_memo_until_that_is_stale() {
+    for (seed, (seller, struck)) in (0..).zip(CASES) {
+        let mut pair = in_burst(usual(seed), seller);
+        pair.hang_memos_syncs(struck, true);
+        let began = pair.now();
+        (0..20).for_each(|_| _ = pair.write(seller, 1));
+        assert!(pair.now() < began + millis(100), "seed {seed}");
+        pair.run_for(millis(250));
+        let sale = pair.begin_write(seller, 1);
+        pair.run_for(millis(50));
+        assert!(pair.take_outcome(sale).is_none(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_kill_in_a_burst_hides_no_rollback() {
+    for (seed, (seller, struck)) in (0..20).zip(CASES.into_iter().cycle()) {
+        let mut pair = in_burst(usual(seed), seller);
+        let backup = pair.back_up(struck);
+        pair.write(seller, 1);
+        pair.kill(struck);
+        assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_power_loss_hides_a_snapshot_from_250_ms_before_a_sale() {
+    for gap in [1, 20, 90, 130, 240, 260] {
+        for (seed, (seller, struck)) in (gap..).zip(CASES) {
+            let mut pair = in_burst(usual(seed), seller);
+            let (backup, taken) = (pair.back_up(struck), pair.now());
+            loop {
+                pair.run_for(millis(gap));
+                let is_last = pair.now() >= taken + millis(250);
+                pair.write(seller, 1);
+                if is_last {
+                    break;
+                }
+            }
+            pair.lose_power(struck);
+            assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}, gaps of {gap} ms");
+        }
+    }
+}
+
+#[test]
+fn no_power_loss_hides_a_rollback_once_the_memo_has_caught_up() {
+    for (seed, (seller, struck)) in (0..).zip(CASES) {
+        let mut pair = in_burst(usual(seed), seller);
+        let backup = pair.back_up(struck);
+        pair.write(seller, 1);
+        pair.run_for(millis(110));
+        pair.lose_power(struck);
+        assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_disk_that_dies_with_the_power_in_a_burst_raises_no_alarm() {
+    for (seed, (seller, struck)) in (0..40).zip(CASES.into_iter().cycle()) {
+        let mut pair = in_burst(usual(seed), seller);
+        pair.lose_power(struck);
+        pair.empty_disk(struck);
+        pair.start(struck);
+        pair.heal_until(State::Connected);
+        assert_eq!(alarms(&pair), 0, "seed {seed}");
+    }
+}
+
+/// Sells on that node before the two meet. Returns whether each copy of writes in flight is unsettled.
+fn copies_after(setup: Setup, seller: Side, steps: u64, down: &[Side], first: Side) -> Vec<bool> {
+    let mut pair = in_burst(setup, seller);
+    pair.begin_write(seller, 1);
+    (0..steps).for_each(|_| _ = pair.step(Duration::MAX));
+    pair.cut_link();
+    down.iter().for_each(|&side| pair.lose_power(side));
+    down.iter().for_each(|&side| pair.start(side));
+    pair.write(first, 2);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(1000));
+    assert_eq!(alarms(&pair), 0);
+    let [ours, theirs] = Side::BOTH.map(|it| pair.status(it).doubt_copies);
+    assert_eq!(ours, theirs);
+    Vec::from_iter(ours.iter().map(|it| it.may_hold_sales))
+}
+
+#[test]
+fn a_blackout_at_any_step_needs_no_operator_and_only_it_leaves_an_unsettled_copy() {
+    for (trails, is_blackout) in [(true, true), (true, false), (false, true)] {
+        let cases = (0..24).flat_map(|steps| CASES.map(|case| (steps, case)));
+        let copies = Vec::from_iter(cases.flat_map(|(steps, (seller, first))| {
+            let mut setup = usual(steps);
+            setup.config.trailing_memo = trails;
+            let down = if is_blackout { &Side::BOTH[..] } else { &[seller] };
+            let first = if is_blackout { first } else { seller.peer() };
+            copies_after(setup, seller, steps, down, first)
+        }));
+        assert!(!copies.is_empty() && copies.iter().all(|&it| it == (trails && is_blackout)));
+    }
+}
+
+#[test]
+fn in_a_cut_no_power_loss_hides_a_rollback_by_one_sale() {
+    for (seed, seller) in (0..20).zip(Side::BOTH.into_iter().cycle()) {
+        let mut pair = in_burst(usual(seed), seller);
+        pair.separate();
+        (0..seed % 3).for_each(|_| _ = pair.write(seller, 1));
+        let backup = pair.back_up(seller);
+        let sale = pair.write(seller, 1);
+        pair.lose_power(seller);
+        let is_known = is_found_out(&mut pair, seller, &backup) || pair.read(seller, 1) == sale;
+        assert!(is_known, "seed {seed}");
+    }
+}
+
+#[test]
+fn in_a_cut_no_flipped_bit_drops_the_last_sale_unreported() {
+    for seed in 0..8 {
+        let mut setup = usual(seed);
+        (setup.config.carried_bytes_per_day, setup.config.store.paging) = (0, Default::default());
+        let mut pair = in_burst(setup, A);
+        pair.separate();
+        pair.write(A, 1);
+        let sale = pair.write(A, 1);
+        pair.lose_power(A);
+        let data = pair.last_logged_data(A).unwrap();
+        pair.flip_bit_in_log(A, data);
+        pair.start(A);
+        let read = pair.try_read(A, twinvol_mirror::Export::Volume, 1);
+        assert!(!read.is_ok_and(|it| it != sale), "seed {seed}");
+    }
+}
+
+/// In how many of 16 runs the oracle objects, with the exact memo and with the trailing one.
+fn objections(run: fn(&mut Pair, Side, Side)) -> [usize; 2] {
+    [false, true].map(|trails| {
+        let objects = |&(seed, (seller, struck)): &(u64, (Side, Side))| {
+            let mut setup = usual(seed);
+            (setup.config.trailing_memo, setup.config.store.paging) = (trails, Default::default());
+            let play = || run(&mut in_burst(setup, seller), seller, struck);
+            let failures = twinvol_sim::failure::judge(play).1;
+            failures.first().inspect(|it| println!("{trails}: {}", it.kind)).is_some()
+        };
+        (0..16).zip(CASES.into_iter().cycle()).filter(objects).count()
+    })
+}
+
+#[test]
+fn the_limit_a_data_disk_goes_back_to_the_last_moment_before_a_power_loss() {
+    let [exact, fresh] = objections(|pair, seller, struck| {
+        let backup = pair.back_up(struck);
+        pair.write(seller, 1);
+        pair.lose_power(struck);
+        assert!(is_found_out(pair, struck, &backup), "it is not found out");
+    });
+    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
+}
+
+#[test]
+fn the_limit_the_last_commit_is_damaged_after_a_power_loss() {
+    let [exact, fresh] = objections(|pair, seller, struck| {
+        let sale = pair.write(seller, 1);
+        pair.lose_power(struck);
+        pair.cut_link();
+        let data = pair.last_logged_data(struck).unwrap();
+        pair.flip_bit_in_log(struck, data);
+        pair.start(struck);
+        let read = pair.try_read(struck, twinvol_mirror::Export::Volume, 1);
+        assert!(!read.is_ok_and(|it| it != sale), "it reads the older write");
+    });
+    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
+}
+
+#[test]
+fn the_limit_a_machine_goes_back_to_the_last_moment_before_a_blackout() {
+    let [exact, fresh] = objections(|pair, seller, struck| {
+        let backup = pair.back_up(struck);
+        let sale = pair.write(seller, 1);
+        Side::BOTH.into_iter().for_each(|side| pair.lose_power(side));
+        pair.set_memo_goes_too(true);
+        is_found_out(pair, struck, &backup);
+        pair.start(struck.peer());
+        pair.write(struck, 2);
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        let is_set_aside = crate::is_set_aside(pair, struck.peer(), 1, sale);
+        assert!(pair.both_are(State::Diverged), "no divergence; set aside: {is_set_aside}");
+    });
+    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
+}
