@@ -177,6 +177,44 @@ fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_a
     export("stopped");
 }
 
+/// T106.
+#[test]
+fn with_a_trailing_memo_a_copy_from_a_blackout_is_unsettled_and_no_bulk_release_takes_it() {
+    let fleet = Fleet::new();
+    let config = "patience = '0s'\nlink_timeout = '3s'\ntrailing_memo = true";
+    let pair = fleet.enlist("york", depot().cuttable().config(config));
+    let mut level = Record::written(&pair.a, 0..100);
+    let_lead(&pair, Side::A, &mut level, 7);
+    let mut client = pair.a.client();
+    wait_for_rest(&pair.a);
+    let syncs = pair.a.count("disk_syncs_total");
+    pair.link().cut();
+    Record::default().send(&mut client, [7]).unwrap();
+    wait_until("a has the write", || pair.a.count("disk_syncs_total") > syncs);
+    wait_for_rest(&pair.a);
+    pair.nodes().iter().for_each(|node| node.kill());
+    pair.b.start();
+    level.write(&pair.b, [7]);
+    pair.link().heal();
+    pair.a.start();
+    pair.assert_level(&level);
+    assert_healthy(&pair);
+
+    let release = || fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]);
+    assert_mentions(&release().stdout, "is unsettled");
+    for node in pair.nodes() {
+        let [copy] = &node.copies()[..] else { panic!("there is one copy") };
+        assert!(copy["in_flight"] == true && copy["may_hold_sales"] == true, "{copy}");
+        assert_mentions(&node.run("copies", &[]).ok(), "unsettled");
+    }
+    let (id, evidence) = (pair.a.copies()[0]["id"].clone(), pair.scratch().join("looked.txt"));
+    std::fs::write(&evidence, "no sale").unwrap();
+    pair.a.run("settle", &[id.as_str().unwrap(), "--evidence", text(&evidence)]).ok();
+    wait_until("both know", || pair.b.copies()[0]["settled"].is_object());
+    release().ok();
+    assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
+}
+
 #[test]
 fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unless_asked() {
     let fleet = Fleet::new();

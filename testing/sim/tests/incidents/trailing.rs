@@ -217,19 +217,30 @@ fn the_limit_the_last_commit_is_damaged_after_a_power_loss() {
 }
 
 #[test]
-fn the_limit_a_machine_goes_back_to_the_last_moment_before_a_blackout() {
-    let [exact, fresh] = objections(|pair, seller, struck| {
-        let backup = pair.back_up(struck);
-        let sale = pair.write(seller, 1);
-        Side::BOTH.into_iter().for_each(|side| pair.lose_power(side));
-        pair.set_memo_goes_too(true);
-        is_found_out(pair, struck, &backup);
-        pair.start(struck.peer());
-        pair.write(struck, 2);
-        pair.heal_link();
-        pair.run_for(millis(3000));
-        let is_set_aside = crate::is_set_aside(pair, struck.peer(), 1, sale);
-        assert!(pair.both_are(State::Diverged), "no divergence; set aside: {is_set_aside}");
+fn the_limit_a_machine_that_goes_back_just_before_a_blackout_leaves_an_unsettled_copy() {
+    let set_aside = [false, true].map(|trails| {
+        let is_set_aside = |&(seed, (seller, struck)): &(u64, (Side, Side))| {
+            let mut setup = usual(seed);
+            setup.config.trailing_memo = trails;
+            let mut pair = in_burst(setup, seller);
+            let backup = pair.back_up(struck);
+            let sale = pair.write(seller, 1);
+            Side::BOTH.into_iter().for_each(|side| pair.lose_power(side));
+            pair.set_memo_goes_too(true);
+            is_found_out(&mut pair, struck, &backup);
+            pair.start(struck.peer());
+            pair.write(struck, 2);
+            pair.heal_link();
+            pair.run_for(millis(3000));
+            if pair.both_are(State::Diverged) {
+                return false;
+            }
+            assert!(crate::is_set_aside(&mut pair, struck.peer(), 1, sale), "seed {seed}");
+            let mut copies = Side::BOTH.into_iter().flat_map(|it| pair.status(it).doubt_copies);
+            assert!(copies.all(|it| it.may_hold_sales), "seed {seed}");
+            true
+        };
+        (0..16).zip(CASES.into_iter().cycle()).filter(is_set_aside).count()
     });
-    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
+    assert!(set_aside[0] == 0 && set_aside[1] > 0, "{set_aside:?}");
 }
