@@ -51,3 +51,10 @@ With the prototype, 2,000 writes took 273 syncs of the stamp in place of 2,012, 
 - The file is extended by its first write, and not at the start. A start that is refused must leave the proof of a clean stop true.
 - The new inode has no name until it is whole, or a live backup would see a file vanish.
 - The simulator sees neither the stamp nor the twins, since it has no file times. `Due::saved` is tested by itself.
+
+## What was run
+
+- 324 restores with real tools and 72 harmless touches, after a stop, a kill and a power loss, on ext4 with both sizes of inode and on XFS. No restore was missed.
+  Twelve touches raised K30's alarm: a `chown -R`, or a `tar` that puts access times back, after a crash.
+- Files of the real 0.3.0 open after a stop, a kill and a power loss, and it opens this release's after each. Two things were missed across releases, both by 0.3.0's rules:
+  its own stop in the second of a backup (T233), and a restore in place after this release had lost power in a burst, since 0.3.0 takes a trailing stamp for exact.

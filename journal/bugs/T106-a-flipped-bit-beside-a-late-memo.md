@@ -1,6 +1,6 @@
 # T106: Beside a late memo, a flipped bit drops the last sale unreported
 
-Status: open in part
+Status: fixed, but for a limit
 Found by: an independent test of the fixes of T5 and T81.
 
 ## How it showed
@@ -26,6 +26,7 @@ To report a possible loss instead would raise that alarm after ordinary power lo
 
 While the memo is late, a write waits for a second sync of the data disk, in place of the memo's.
 
-## What it cannot do
+## With `trailing_memo`
 
-`trailing_memo` asks for no second sync. A torn write and a damaged one then leave the same bytes on both disks.
+That setting asked for no second sync at all, so a lone sale could still be dropped. Since 0.4.0 it spares only a level pair's writes, which the peer has too ([trailing-memo](../trailing-memo.md)).
+`in_a_cut_no_flipped_bit_drops_the_last_sale_unreported` has this bug's case. For a mirrored write, a torn commit and a damaged one still leave the same bytes, which the guarantees state.
