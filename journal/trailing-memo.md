@@ -22,7 +22,7 @@ The rule on old disks comes before speed. Every phase but the level one needs th
 1. **Only a level pair's writes are quick,** and only beside a peer whose hello has the new field.
 2. **A reply needs a fresh memo:** a durable one that names a write of the last 250 ms. It is synced every 100 ms, or 2,048 writes. The exact memo must also be written, so a kill loses nothing.
 3. **That memo has a ceiling:** the node may have confirmed 4,096 more. It counts only beside an empty or outdated disk, and goes in the next lull. Without it, a disk that dies with the power makes its machine pass for a backup.
-4. **A commit's parity also covers its data.** That is the store's part.
+4. **A commit's parity also covers its data.** So one damaged block is mended ([twins](twins.md)).
 5. **A copy of writes in flight is unsettled if both nodes were down.** The store notes that from the meeting until the pair is level, and the copy has it in its salt.
 
 The ceiling follows all that 0.3.0 reads of a save, and that release passes a salt on unread. So none of this needs a new format.

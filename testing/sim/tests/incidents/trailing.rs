@@ -201,18 +201,34 @@ fn the_limit_a_data_disk_goes_back_to_the_last_moment_before_a_power_loss() {
     assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
 }
 
+/// Flips a bit in so many `blocks` of the last sale, which has two, after a power loss and a cut.
+fn damage_last_sale(pair: &mut Pair, seller: Side, struck: Side, blocks: usize) {
+    let request = pair.start_write(seller, 3..9);
+    while pair.take_outcome(request).is_none() {
+        pair.step(Duration::MAX);
+    }
+    let sale = pair.read(seller, 2);
+    pair.lose_power(struck);
+    pair.cut_link();
+    let last = pair.last_logged_data(struck).unwrap();
+    (0..blocks).for_each(|back| pair.flip_bit_in_log(struck, last - back));
+    pair.start(struck);
+    let read = pair.try_read(struck, twinvol_mirror::Export::Volume, 2);
+    assert!(!read.is_ok_and(|it| it != sale), "it reads the older write");
+}
+
 #[test]
-fn the_limit_the_last_commit_is_damaged_after_a_power_loss() {
-    let [exact, fresh] = objections(|pair, seller, struck| {
-        let sale = pair.write(seller, 1);
-        pair.lose_power(struck);
-        pair.cut_link();
-        let data = pair.last_logged_data(struck).unwrap();
-        pair.flip_bit_in_log(struck, data);
-        pair.start(struck);
-        let read = pair.try_read(struck, twinvol_mirror::Export::Volume, 1);
-        assert!(!read.is_ok_and(|it| it != sale), "it reads the older write");
-    });
+fn one_damaged_block_in_the_last_commit_does_not_drop_it() {
+    assert_eq!(
+        objections(|pair, seller, struck| damage_last_sale(pair, seller, struck, 1)),
+        [0; 2]
+    );
+}
+
+#[test]
+fn the_limit_two_blocks_of_the_last_commit_are_damaged_after_a_power_loss() {
+    let [exact, fresh] =
+        objections(|pair, seller, struck| damage_last_sale(pair, seller, struck, 2));
     assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
 }
 
