@@ -53,3 +53,15 @@ The written memo costs a round trip to its thread. A mapped file in `/run` shoul
 - Saves that are only written are timed too, or a node with a hung memo learns 100 ms late that it has stood still.
 - Such a save names no commit for the log's end. Whatever else relies on a commit asks for a save that is synced.
 - A cached save must never count as fresh in the default. `Fresh` names nothing until a level write has been logged under the setting.
+
+## What was run
+
+Syncs on the seller for 2,000 writes, one in flight, counted with `strace`. Each save wrote two pages.
+
+| | The memo's | The stamp's |
+|---|---|---|
+| By default | 2,004 | 93 |
+| With the setting | 32 | 35 |
+| With it, beside the real 0.3.0 | 2,003 | 68 |
+
+Of the first 10,500 random schedules with the setting, two failed. Both were case 3, which the oracle then learnt. No failure was of another kind.

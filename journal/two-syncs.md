@@ -58,3 +58,4 @@ With the prototype, 2,000 writes took 273 syncs of the stamp in place of 2,012, 
   Twelve touches raised K30's alarm: a `chown -R`, or a `tar` that puts access times back, after a crash.
 - Files of the real 0.3.0 open after a stop, a kill and a power loss, and it opens this release's after each. Two things were missed across releases, both by 0.3.0's rules:
   its own stop in the second of a backup (T233), and a restore in place after this release had lost power in a burst, since 0.3.0 takes a trailing stamp for exact.
+- 180 power losses and freezes under load, on ext4 and XFS, raised no false alarm.
