@@ -719,7 +719,8 @@ def suspended_in_a_cut(depot, seller, standby):
 
 
 def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
-    stops = len(depot.audited(seller, "stop"))
+    restarts = "systemctl show -P NRestarts twinvol@depot"
+    stops, earlier = len(depot.audited(seller, "stop")), seller.run(restarts)
     send(stop)
     cut("fibre")
     depot.await_sales()
@@ -728,6 +729,11 @@ def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
     assert "has the address too, and has written more" in stop[0]["reason"], stop
     print(f"  {stop[0]['reason']}")
+    if seller.run(restarts) != earlier:
+        # It stood still for longer than its watchdog allows. The new daemon may have made way before any write.
+        cut("fibre", False)
+        if until("they meet", lambda: {depot.status(seller).get("state")} & {"connected", "diverged"}) == {"connected"}:
+            return reopen_till(depot)
     reunite(depot, standby)
 
 
