@@ -94,4 +94,4 @@ The mount then became a service, that moved twice, and `apt remove` on the selle
 
 ## Left open
 
-A seller whose clock stood still with it does not know of its outage. In a cut it only raises an alarm when it finds its address taken.
+A seller whose clock stood still with it does not know of its outage. In a cut it only raises an alarm when it finds its address taken. [Counting writes](two-sellers.md) has since closed that.

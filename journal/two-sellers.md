@@ -15,9 +15,25 @@
 
 A node counts its writes beyond the last common one, less those that it had when it last stood by. The order is: has its device, has not failed three times, has written more. This removed the clocks and the outages, about 150 lines.
 
+## A takeover's recovery
+
+The first version counted every write. These are from emulated guests with PostgreSQL on a nearly empty volume, one run each:
+
+| Scenario | The first seller | The one that took over | Went on |
+|---|---|---|---|
+| `two_sellers`, a till in each room | 551 | 97 | The first |
+| `frozen_in_a_cut`, two runs | 1 | 141 and 107 | The second |
+| `frozen_in_two_cuts` | 32 | 117, still starting | The second |
+| `old_outage`, no till at the second | 110 | 113 | **The second, which had sold nothing** |
+
+So a takeover writes about 100 times before its first sale, and that beat a seller with real sales, which 0.3.0 would have kept. The simulator's runner had no recovery, and could not show it.
+
+Now the writes of a standby's start are taken off its count as that start ends. Never counting them was considered, but a node whose database sells while another unit is still starting would then lose to any rival.
+The price is that sales made during that start do not count afterwards, and that a quiet seller can still lose to a rival that it hears before the start has ended.
+
 ## Without the link
 
-Each seller's ARP questions carry its count. A count only grows, and what is heard is never newer than the truth, so the two never both make way.
+Each seller's ARP questions carry its count. What is heard is never newer than the truth, and a count only grows while the address answers, so the two do not both make way. The exception is a network that returns within the 2 s in which a start ends. Both may then stop, and one takes over again.
 The count is in the target hardware address, after two bytes that mark it, so a network may drop the padding. Its 32 bits stop at their maximum, which can only keep both selling until they meet.
 
 It is repeated in the padding, as milliseconds, where 0.3.0's runner sends and reads it. So a seller's old runner, which an upgrade leaves running, works for the new daemon.

@@ -9,3 +9,5 @@
 | T26's script with a second restart | It expects the seller with the shorter run to stop | `restarts_of_its_daemon_do_not_stop_the_seller_that_has_written_more` |
 | Installed: `frozen_in_a_cut`, `suspended_in_a_cut`, `frozen_in_two_cuts` | The audited reason has other words | The new words. The same node must stop |
 | Installed: `simple_crash_loop`, `halt_in_a_start`, `the_peer_sets_nothing`, `stop_after_killed_runner`, `frozen_in_two_cuts` | A `service set` that takes a unit away now asks | It gets `--yes` |
+| The simulator's judge: the least that a node has sold apart | A takeover's recovery does not count, and the judge cannot tell it from the sales of a start | It leaves out the writes of each start that has ended. `the_recovery_of_a_needless_takeover` is new |
+| Installed: `frozen_in_a_cut` and its kin | It failed twice on a slow host. The freeze outlasted `WatchdogSec=`, and the restarted daemon made way before it wrote, so the pair was level where a divergence was awaited | Only after such a restart, a level pair is taken too. The same node must stop, and every sale is looked for |

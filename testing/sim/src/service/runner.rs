@@ -16,6 +16,8 @@ pub struct Ailments {
     pub unit_crashes: bool,
     /// One unit sells, and another does not finish starting.
     pub start_hangs: bool,
+    /// It writes all the time while it starts, as a database does that recovers.
+    pub start_recovers: bool,
     pub mount_is_busy: bool,
     /// Its card on the tills' network has no link.
     pub has_no_network: bool,
@@ -83,6 +85,9 @@ impl Runner {
             } else {
                 (self.report.never_mounted, self.report.kept) = (false, None);
             }
+        }
+        if ailments.start_recovers && self.report.stage == Stage::Starting {
+            self.next_sale = world.now();
         }
         // Whoever keeps the file system writes to it.
         let is_kept = self.report.kept.is_some();
