@@ -57,6 +57,8 @@ So it costs 5 to 10%. The kernel merges most of the two flushes. Not tried: one 
 | The twin at a fixed offset of the same file | The files grow, so they would be terabytes long, and most tools would copy that badly |
 | **A twin file, with the same blocks at the same offsets** | One place fans each operation out. No record, page or frame changes |
 
+A disk that refuses to write over its bad sectors still fails.
+
 A twin is read only when its main file has failed, and by the daily scrub. Which sectors a file gets is the file system's choice. The files are reserved
 in steps of a MiB or more, so a block and its twin lie at least that far apart as a rule, but nothing forces that.
 

@@ -1,6 +1,6 @@
 # K20: Two bad blocks in one frame or cell stop the start, or fail the disk
 
-Status: fixed
+Status: open in part, for the settings and the key
 Found by: a review of the known limits.
 
 ## How it showed
@@ -23,6 +23,13 @@ A running store also writes a new checkpoint each day, which replaces all that a
 
 Format 8 has all metadata twice, in other files, and writes each commit's records beside the commit: see [twins](../twins.md).
 A store takes it at its first meeting with a peer that reads it. More than one stretch is a dead disk, and `export --salvage` is still there for that.
+
+## What is left
+
+Damage to `twinvol.toml` or `key` stops the start, and loses nothing. The node starts with any other small file ruined.
+Those two got no twin. Two small files of one directory are neighbours on the disk as a rule, so one stretch would take both.
+A second file with the key would get into backups that leave out `key`, and older settings could bring back a key that was revoked by hand.
+The memo's file has two places 1 MiB apart, and may be the right home for them.
 
 ## Tests
 

@@ -91,7 +91,10 @@ fn the_last_sales_in_a_bad_stretch_are_mended_from_the_other_node() {
 fn a_ruined_file_beside_the_store_stops_no_start() {
     let pair = depot_with_a_map();
     let record = Record::written(&pair.a, 0..400);
-    for (name, byte) in [("memo", 0), ("memo", 0xd5), ("audit.log", 0), ("audit.log", 0xd5)] {
+    for (name, byte) in ["memo", "memo-stamp", "memo-echo", "audit.log", "audited"]
+        .into_iter()
+        .flat_map(|it| [(it, 0), (it, 0xd5)])
+    {
         pair.a.kill();
         ruin(&pair.a.settings.dir.join(name), 0, byte);
         pair.a.start();
@@ -110,4 +113,16 @@ fn a_node_that_has_lost_its_twin_files_makes_them_again() {
     pair.a.start();
     wait_for_twins(&pair);
     pair.assert_level(&record);
+}
+
+/// Open: what is left of K20.
+#[test]
+#[should_panic = "it does not start"]
+fn a_node_starts_although_its_settings_or_its_key_are_ruined() {
+    let pair = depot_with_a_map();
+    for name in ["key", "twinvol.toml"] {
+        pair.a.stop();
+        ruin(&pair.a.settings.dir.join(name), 0, 0);
+        assert!(pair.a.try_start().is_ok(), "it does not start without {name}");
+    }
 }
