@@ -11,3 +11,5 @@
 | Installed: `simple_crash_loop`, `halt_in_a_start`, `the_peer_sets_nothing`, `stop_after_killed_runner`, `frozen_in_two_cuts` | A `service set` that takes a unit away now asks | It gets `--yes` |
 | The simulator's judge: the least that a node has sold apart | A takeover's recovery does not count, and the judge cannot tell it from the sales of a start | It leaves out the writes of each start that has ended. `the_recovery_of_a_needless_takeover` is new |
 | Installed: `frozen_in_a_cut` and its kin | It failed twice on a slow host. The freeze outlasted `WatchdogSec=`, and the restarted daemon made way before it wrote, so the pair was level where a divergence was awaited | Only after such a restart, a level pair is taken too. The same node must stop, and every sale is looked for |
+| Installed: `lost_carrier`, which is new | In its first run the move began on time, but one wait of 120 s had to cover the takeover, a stop and a slow start | One wait for the move, and the usual one for sales |
+| Installed: `package_update`, which is new | It also ran PostgreSQL's `postinst` by hand, which fails outside `dpkg` | Only `invoke-rc.d`, by which that script starts the unit |

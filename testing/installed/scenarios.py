@@ -355,7 +355,6 @@ def package_update(depot, seller, standby):
     guard = "/etc/systemd/system/postgresql.service.d/twinvol-service-depot.conf"
     standby.run(f"sed -i s/^Condition/Assert/ {guard}; systemctl daemon-reload; systemctl restart {RUNNER}")
     until("the runner has renewed it", lambda: standby.attempt("invoke-rc.d postgresql start").returncode == 0, 60)
-    standby.run("DEBIAN_FRONTEND=noninteractive /var/lib/dpkg/info/postgresql-15.postinst configure 15.0; sync")
     assert not is_active(standby, "postgresql") and not is_active(standby, DATABASE)
 
 
@@ -837,10 +836,11 @@ def unreachable(depot, seller, standby):
 @scenario
 def lost_carrier(depot, seller, standby):
     """K39: the seller's cable to the tills is pulled."""
+    moves = len(depot.audited(seller, "move"))
     seller.tell_hypervisor("set_link tills off")
-    until("it has moved", lambda: depot.service(standby) == "serving")
+    move = until("it has left", lambda: depot.audited(seller, "move")[moves:])
     depot.await_sales()
-    assert depot.audited(seller, "move")[-1]["asker"]["name"] == "twinvol"
+    assert move[0]["asker"]["name"] == "twinvol" and depot.service(seller) == "standby", move
     seller.tell_hypervisor("set_link tills on")
 
 
