@@ -7,6 +7,8 @@ use super::state::Service;
 use crate::note::{Goal, Note, Request};
 use crate::runner::{Probe, SELLERS_PROBE_INTERVAL, Stage};
 
+/// It stands where the request of an operator says how that was identified.
+pub(super) const LOST_NETWORK: &str = "the seller has lost the clients' network";
 /// So many of a standby's questions in a row may go unanswered by chance.
 const MISSED_CHECKS: u32 = 3;
 
@@ -63,7 +65,7 @@ impl Service {
         let is_due = takeover.is_some_and(|wait| self.now >= self.reachable_at + wait);
         let peer = self.peer().to_owned();
         if is_due && self.answer.is_none() && !theirs.is_failing && self.check_move(&peer).is_ok() {
-            let mut asker = Asker::new("twinvol", "the seller has lost the clients' network", None);
+            let mut asker = Asker::new("twinvol", LOST_NETWORK, None);
             asker.node.clone_from(&self.name);
             let (number, goal) = (self.next_number(), Goal::On(peer));
             self.ours.request = Some(Request { number, goal, asker, replaces: None });
