@@ -935,23 +935,22 @@ fn a_memo_that_failed_beside_a_full_disk_is_no_loss_once_that_has_caught_up() {
 /// K29.
 #[test]
 fn a_memo_that_keeps_a_save_from_the_middle_of_its_outage_is_no_loss() {
-    restart_after_a_long_outage_of_the_memo(5, |pair| pair.kill(B));
+    restart_after_a_long_outage_of_the_memo(5, false, |pair| pair.kill(B));
 }
 
 /// K29. No record can name that save, so the loss is possible, but nothing stops.
 #[test]
 fn a_memo_that_keeps_any_unsynced_save_through_a_power_loss_is_at_most_a_possible_loss() {
-    let is_reported = |&seed: &u64| {
-        let mut pair = restart_after_a_long_outage_of_the_memo(seed, |pair| {
+    for (seed, is_aimed) in (0..16).map(|seed| (seed, false)).chain([(0, true)]) {
+        let mut pair = restart_after_a_long_outage_of_the_memo(seed, is_aimed, |pair| {
             pair.allow_possible_loss();
             pair.lose_power(B);
         });
         pair.write(B, 1);
         restart_beside_hung_memo(&mut pair, B);
         ends_level_without_a_loss(&mut pair);
-        !pair.status(B).possible_losses.is_empty()
-    };
-    assert!((0..16).filter(is_reported).count() > 0, "no memo has kept such a save");
+        assert!(!is_aimed || !pair.status(B).possible_losses.is_empty());
+    }
 }
 
 /// K29. That disk has only fetched the writes that the memo names, on either node.
@@ -998,13 +997,22 @@ fn a_memo_that_was_long_out_is_no_certain_loss_if_the_data_disk_dies_with_the_po
     ends_level_without_a_loss(&mut pair);
 }
 
-fn restart_after_a_long_outage_of_the_memo(seed: u64, crash: fn(&mut Pair)) -> Pair {
+/// `is_aimed`: its disk keeps a save that is neither among the first of the outage nor the last.
+fn restart_after_a_long_outage_of_the_memo(
+    seed: u64,
+    is_aimed: bool,
+    crash: fn(&mut Pair),
+) -> Pair {
     let mut setup = twinvol_sim::Setup::new(seed, twinvol_sim::Layout::dense(32));
     setup.config.pins_in_list = 64;
     let mut pair = crate::filled_with(setup);
     pair.separate();
     pair.hang_memos_syncs(B, true);
     sell_on(&mut pair, 100);
+    if is_aimed {
+        pair.memo_keeps_this_save(B);
+        sell_on(&mut pair, 100);
+    }
     pair.hang_memo(B, true);
     sell_on(&mut pair, 4200);
     crash(&mut pair);
