@@ -266,14 +266,14 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
 }
 
 /// Where the commit starts in the log that has this block.
-fn head_before(node: &Node, record: &Record, block: u64) -> u64 {
+pub(crate) fn head_before(node: &Node, record: &Record, block: u64) -> u64 {
     let log = data_dir(node).join("log");
     let data = pages(&log, |page| page == record.content(block))[0];
     pages(&log, |page| page.starts_with(b"TWNp")).into_iter().rfind(|&it| it < data).unwrap()
 }
 
 /// What is ruined in its log is then gone.
-fn ruin_echoes(node: &Node) {
+pub(crate) fn ruin_echoes(node: &Node) {
     let file = File::options().write(true).open(data_dir(node).join("log-twin")).unwrap();
     let bytes = file.metadata().unwrap().len().saturating_sub(BLOCK);
     file.write_all_at(&vec![0; usize::try_from(bytes).unwrap()], BLOCK).unwrap();

@@ -208,9 +208,13 @@ fn assert_a_salvage_outlasts_further_starts(pair: &Pair, record: &Record, advice
 #[test]
 fn a_salvage_of_a_damaged_log_finishes_beside_further_starts() {
     let pair = depot().size_bytes(64 * MIB).start();
+    wait_for_twins(&pair);
+    let ruined = Record::written(&pair.a, [1]);
     let record = Record::written(&pair.a, (0..10_000).step_by(100));
     pair.a.stop();
-    (0..2).for_each(|it| flip_bit(&data_dir(&pair.a).join("log"), it * BLOCK + 20 + it));
+    crate::damage::ruin_echoes(&pair.a);
+    let head = crate::damage::head_before(&pair.a, &ruined, 1);
+    (0..2).for_each(|it| flip_bit(&data_dir(&pair.a).join("log"), head + it * BLOCK + 20 + it));
     assert_a_salvage_outlasts_further_starts(&pair, &record, "export --salvage");
 }
 

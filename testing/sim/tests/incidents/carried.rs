@@ -130,7 +130,7 @@ fn a_power_loss_at_any_step_of_a_sale_never_looks_like_a_rollback() {
     for (seed, (seller, struck, is_cut)) in (0..).zip(CASES) {
         let mut pair = selling(usual(seed), seller, is_cut);
         let mut outcomes = BTreeSet::new();
-        for steps in (0..36).chain(0..36) {
+        for steps in (0..36).cycle().take(4 * 36) {
             (0..2).for_each(|_| _ = pair.write(seller, 1));
             let sale = pair.begin_write(seller, 1);
             (0..steps).for_each(|_| _ = pair.step(Duration::MAX));

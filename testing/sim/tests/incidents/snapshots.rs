@@ -180,8 +180,13 @@ fn a_snapshot_is_whole_only_once_its_last_block_has_arrived() {
 }
 
 /// Of 300 blocks, a divergence copy keeps 100, and three snapshots a different 100 each.
-fn with_a_copy_and_three_snapshots(reserve_blocks: Option<u32>) -> (Pair, CopyId, [CopyId; 3]) {
-    let mut pair = filled_with(Setup { reserve_blocks, ..Setup::new(6, Layout::dense(300)) });
+fn with_a_copy_and_three_snapshots(
+    reserve_blocks: Option<u32>,
+    format: u32,
+) -> (Pair, CopyId, [CopyId; 3]) {
+    let mut setup = Setup { reserve_blocks, ..Setup::new(6, Layout::dense(300)) };
+    setup.config.store.newest_format = format;
+    let mut pair = filled_with(setup);
     pair.split_writing(A, &[0], &[1]);
     pair.heal_until(State::Diverged);
     let copy = pair.resolve(A, false).unwrap().unwrap();
@@ -198,7 +203,7 @@ fn with_a_copy_and_three_snapshots(reserve_blocks: Option<u32>) -> (Pair, CopyId
 
 #[test]
 fn a_full_disk_gives_up_its_oldest_snapshot_before_a_sale_fails_and_never_a_copy() {
-    let (mut pair, copy, [mon, ..]) = with_a_copy_and_three_snapshots(None);
+    let (mut pair, copy, [mon, ..]) = with_a_copy_and_three_snapshots(None, twinvol_store::FORMAT);
     let kept = [copy, mon].map(|it| image(&mut pair, A, Export::Copy(it)));
     pair.separate();
     pair.limit_disk(A, Some(0));
@@ -222,9 +227,13 @@ fn a_full_disk_gives_up_its_oldest_snapshot_before_a_sale_fails_and_never_a_copy
 
 #[test]
 fn a_resync_that_does_not_fit_costs_only_the_snapshots_whose_room_it_needs() {
-    for reserve_blocks in [None, Some(0)] {
-        let (mut pair, ..) = with_a_copy_and_three_snapshots(reserve_blocks);
-        pair.split_writing(A, &Vec::from_iter(100..190), &[]);
+    // In format 8, each spare cell that the map gives back frees twice the room.
+    let sizes = [(7, 190), (8, 230)];
+    for (reserve_blocks, (format, end)) in
+        [None, Some(0)].into_iter().flat_map(|it| sizes.map(|size| (it, size)))
+    {
+        let (mut pair, ..) = with_a_copy_and_three_snapshots(reserve_blocks, format);
+        pair.split_writing(A, &Vec::from_iter(100..end), &[]);
         pair.limit_disk(B, Some(0));
         pair.run_for(millis(1500));
         pair.heal_until(State::Connected);
