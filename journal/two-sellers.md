@@ -29,6 +29,7 @@ The first version counted every write. These are from emulated guests with Postg
 So a takeover writes about 100 times before its first sale, and that beat a seller with real sales, which 0.3.0 would have kept. The simulator's runner had no recovery, and could not show it.
 
 Now the writes of a standby's start are taken off its count as that start ends. Never counting them was considered, but a node whose database sells while another unit is still starting would then lose to any rival.
+With that, `old_outage` kept the first seller by 54 against 2, `two_sellers` by 490 against 107, and the woken seller made way by 92 against 1 and 107 against 5.
 The price is that sales made during that start do not count afterwards, and that a quiet seller can still lose to a rival that it hears before the start has ended.
 
 ## Without the link
