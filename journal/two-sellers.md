@@ -39,3 +39,7 @@ The count is in the target hardware address, after two bytes that mark it, so a 
 
 It is repeated in the padding, as milliseconds, where 0.3.0's runner sends and reads it. So a seller's old runner, which an upgrade leaves running, works for the new daemon.
 A daemon of 0.3.0 sends a time there, so a node makes way only for a peer that has been seen to count writes.
+
+## Left open
+
+`frozen_seller` failed its one run, on a host with a load of 75 on 32 cores. The freeze outlasted `WatchdogSec=`, and systemd's abort of the daemon was logged only about a minute after the waking. The new daemon made way, having written nothing, but only as the scenario's 120 s ran out. Why the abort took so long is not traced.
