@@ -250,8 +250,11 @@ fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_cli
     let faults = stat_field(&process, MINOR_FAULTS).unwrap() - before;
     // Touching a page while the kernel moves it counts as a fault too, but takes no memory.
     // Those are single pages. Many would be memory that was taken and given back.
-    let were_moves = faults <= 8.min(moved_pages() - moved) && resident_kib(&process) <= resident;
-    assert!(faults == 0 || were_moves, "the daemon faulted in {faults} new pages");
+    let (moved, grown) = (moved_pages() - moved, resident_kib(&process).saturating_sub(resident));
+    assert!(
+        faults == 0 || (faults <= moved.min(8) && grown == 0),
+        "{faults} page faults, {grown} KiB more, and the machine has moved {moved} pages"
+    );
 
     client.disconnect().unwrap();
     wait_until("it is small", || anonymous_bytes(&process) < 16 * MIB);
