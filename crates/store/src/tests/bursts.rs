@@ -17,13 +17,15 @@ const SALES_PER_TICK: usize = 8;
 const SELLING_TICKS: usize = 1500;
 
 fn store_with_log_of(max_log_blocks: u64) -> Rig {
-    let mut tuning = Tuning { min_journal_bytes: 2 << 20, ..Tuning::default() };
+    let mut tuning = Tuning::default();
     let paging = &mut tuning.paging;
     (paging.geometry, paging.page_bytes) = (Geometry { zone_blocks: 64, cell_blocks: 8 }, 800);
     (paging.min_log_blocks, paging.max_log_blocks) = (512, max_log_blocks);
     (paging.record_reserve_blocks, paging.unjournaled_blocks) = (256, 256);
     (paging.burst, paging.visit_moves) = (BURST_TICKS * TICK, 512);
-    Rig::new(ALL.end, tuning)
+    let mut rig = Rig::new(ALL.end, tuning);
+    rig.convert();
+    rig
 }
 
 /// Returns how many of the writes were taken.

@@ -25,13 +25,16 @@ fn fill_the_disk(rig: &mut Rig) -> u32 {
 
 #[test]
 fn a_full_disk_empties_its_log_and_takes_writes_again_after_a_trim() {
-    for cannot_punch in [false, true] {
+    for (cannot_punch, has_twins) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut rig = Rig::new(1000, Tuning::tiny());
+        if has_twins {
+            rig.convert();
+        }
         rig.disk.cannot_punch = cannot_punch;
         rig.store.disk_has_room_for(offset_of(600));
-        let blocks = fill_the_disk(&mut rig);
+        let (blocks, least) = (fill_the_disk(&mut rig), if has_twins { 250 } else { 300 });
         assert!(
-            blocks > 300 && rig.store.is_short_of_space() && rig.store.lacks_room_for(1),
+            blocks > least && rig.store.is_short_of_space() && rig.store.lacks_room_for(1),
             "{blocks}"
         );
         assert_eq!(rig.store.contents.recent.counts.puts, 0);

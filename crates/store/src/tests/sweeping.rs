@@ -245,7 +245,13 @@ fn a_fetch_goes_through_the_log_while_the_sweep_settles_none_of_its_deposits() {
 /// Settling leaves the slot to the volume alone, whose newer data could then be put there.
 #[test]
 fn a_crash_finds_the_block_that_a_deposit_was_displacing() {
+    crash_as_a_deposit_settles(filled(Tuning::tiny()));
     let mut rig = filled(Tuning::tiny());
+    rig.convert();
+    crash_as_a_deposit_settles(rig);
+}
+
+fn crash_as_a_deposit_settles(mut rig: Rig) {
     let replica = rig.store.branch(rig.store.contents().volume());
     let (set, blocks) = (crate::Set::Missing(replica), (0..1).into());
     rig.store.log(Record::Edit { set, op: crate::SetOp::Union, blocks });
@@ -259,7 +265,7 @@ fn a_crash_finds_the_block_that_a_deposit_was_displacing() {
     for _ in 0..100 {
         rig.store.sweep.pace.credit = f64::MAX;
         rig.poll();
-        let is_commit = |op: &Op| matches!(written_by(op), Some((File::Log, _)));
+        let is_commit = |op: &Op| matches!(written_by(op), Some((File::Log | File::LogTwin, _)));
         while let Some(index) = rig.outstanding.iter().position(|it| !is_commit(&it.1)) {
             rig.complete(index);
         }
