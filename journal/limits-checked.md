@@ -32,7 +32,7 @@ No loss was found.
 
 | Entry | What its test now shows first |
 |---|---|
-| K25 | Its test had one busy writer, and never diverged. A new one has two, diverges, and finds both sides' sales on both nodes |
+| K25 | Its test had one busy writer, and never diverged. A new one has two, diverges with the shipped patience, and finds both sides' sales on both nodes |
 | K26 | A `release` and a `resolve` lead out, and both sides' sales are kept |
 | K27 | Both volumes have the write |
 | K30 | Every sale is read after a meeting, and after an `accept` |

@@ -1,21 +1,28 @@
 # The review of 0.4.0's changed tests
 
-A reviewer who had written none of them read every change to a test, a story, a planted bug, the oracle, the drills' checkers and the promises, from release 0.3.0 to 878eb85b.
+A reviewer who had written none of them read every change to a test, a story, a planted bug, the oracle, the drills' checkers and the promises, from release 0.3.0 to 4291523f.
 
 ## Weaker, and mended
 
 | Change | What was weaker | Now |
 |---|---|---|
 | The two incidents of T3 | A try that diverged was played again, four times at most, and checked nothing. A late write that lands alone diverges the pair too. The scripts had needed one run with no such try | No try is played again, and a divergence fails |
-| The memory test | A busy machine moves thousands of pages, so any memory that was given back within the write passed | At most eight faults pass for moves. It is still weaker than none, by 32 KiB |
+| The memory test | A busy machine moves thousands of pages, so any memory that was given back within the write passed | At most eight faults pass for moves. That is still weaker than none. **One run of 300 on an overloaded machine then failed, with 315 faults.** Whether those were moves was not recorded, and the message now says |
 | `hostile_and_slow_connections` | After one failure beside 17 others it ran alone | It runs beside five, as in 0.3.0. That its daemon stood still was not traced |
 | `holes_that_last_are_read_ever_more_seldom` | Its workload was changed so that it passed. With the old one the disk gets 9,534 failed reads in ten minutes, against a limit of 24. They are the sweep's, which has always tried four times a second on a disk that reads nothing, and now has a copy to move | A second test has the old workload and limit, with a readable log. The sweep's pace is unchanged |
 | The service's judge | "Stops, though it has sold more" was waived after any four starts in a run, even sound ones | It is waived after three failures that one daemon has seen, as in the rule |
 | `a_second_nbd_client_with_the_holders_command_line` | The newcomer that comes first after a crash was no longer tried. It gets in, as G27 allows | `an_nbd_client_is_fenced_if_a_newcomer_is_quicker` shows that the old client is then fenced |
 | G64 | It gained an exception, for a write that waits through thousands of generations (U20) | The promise is as it was, and the guarantees list that EIO as a limit |
+| `what_is_acknowledged_between_refused_writes` | Format 8 had 13% of its operations refused, and not 25%, since one seed made no sale | It has 25% too, and at most three of its 40 seeds may make no sale |
+| `bursts.rs` | It named the old size of the journal, after the new one had failed | It has the shipped size and format 8, with the old bounds. One of those still holds only by its seed |
+| `sales_go_on_while_a_side_that_loses_to_a_backup` | It kept format 7 only, to keep its draws | Format 8 runs too, with 9 ms for a sale in place of 8 |
 
 ## Weaker, and left
 
+- **Most of the store's unit tests stay in format 7,** which a node now leaves at its first meeting. Of 99 that were run once in format 8, 17 failed.
+  By their messages, they demand a refusal or a dropped commit that the twins remove, or name one file, one write or a size. The crash under a deposit and the full disk now run in both formats.
+- **One story of K43 keeps format 7.** The other two have format 8.
+- **`package_update` no longer runs PostgreSQL's own script,** only the command by which that starts its unit.
 - **Shrunk copies.** The code stays, and [four of its cases](0.4.0-full-disks.md) have no test. Only 0.3.0 can make such a copy.
 - **A reader of `NAME@now` that goes back to offset 0** gets a new moment. That is the rule, and a stated limit.
 - **Most incidents run in memory,** where a kill seldom finds a sync under way. Eleven modules and the simulator still have that.
@@ -35,6 +42,9 @@ A reviewer who had written none of them read every change to a test, a story, a 
 | Extras in place of ranges of seeds | Each test and each line of `make sim` has the seeds and the extras that it had. N310's exception is gone |
 | The prototype's changed seed, and its three failing tests | All four are as in 0.3.0 |
 | The other four scripts of `open-bugs`, and its stories | As strict or stricter |
+| Format 8's tests of damage | Each ruins the twin too and demands the old refusal, or keeps format 7 beside a stricter case. The larger disk and the larger resync restore what those tests set up |
+| `trailing_memo`, and its five cases in the promises | Each excuse needs that setting. The oracle had tried no rollback with it before |
+| A takeover's recovery in the judge; `frozen_in_a_cut` after a watchdog's restart; `lost_carrier` | The same node must stop, and every sale is still looked for. They were read, and not run |
 | Mended planted bugs | Each plants the same fault. They were read, and not run |
 
 These unit tests changed without a record, and rightly: `a_refusal_counts_only_if_every_address_refuses` went with the trust in a refused connection, and two of `process.rs` lost the session and the control group.
