@@ -32,4 +32,5 @@ The default `min_journal_bytes` fell from 2 MiB to 512 KiB, so that a new node w
 | The tests of `bursts.rs` | `a_log_that_cannot_grow_slows_sales` allows a stop of 10 ticks, and had 12 | The same. **That bound holds only by its seed:** eight seeds gave 6 to 22 ticks with 2 MiB, and 5 to 16 with 512 KiB |
 | `a_sparse_copy_gets_back_the_room_of_zeros` | The twins filled its disk of 64 MiB, so the map rightly gave cells back | A disk of 72 MiB |
 | Those that use `bytes_beside_bounded_data` | The map grows and shrinks in steps, and its twin with it | The twin has the map's own bound of 8 MiB |
+| `s10_ten_thousand_flaps_with_one_writer` | It allows 16 blocks of growth, and a step now comes twice | The main files have that bound, and so have the twins |
 | The story `the-only-writer-leaves-and-its-disk-fails` | It counts operations to reach a known failure | It keeps format 7 |

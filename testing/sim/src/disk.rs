@@ -373,6 +373,10 @@ impl SimDisk {
         change.apply(&mut file.visible);
     }
 
+    pub(crate) fn pages_of(&self, file: File) -> usize {
+        self.files[file as usize].pages()
+    }
+
     pub(crate) fn length_of(&self, file: File) -> usize {
         self.files[file as usize].visible.len()
     }

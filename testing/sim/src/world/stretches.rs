@@ -8,6 +8,11 @@ use super::World;
 use crate::Side;
 
 impl World {
+    /// What each of `side`'s files takes, in the order of [`File::ALL`].
+    pub fn file_blocks(&self, side: Side) -> [usize; File::ALL.len()] {
+        File::ALL.map(|file| self.machines[side].disk.pages_of(file))
+    }
+
     /// Ruins so many pages from `percent` of the way through a file, by its index in [`File::ALL`]. They then give
     /// errors, or else this byte. A node that is not at rest loses its power first. Returns whether it did.
     ///

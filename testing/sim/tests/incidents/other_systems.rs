@@ -146,14 +146,19 @@ fn s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded() {
         assert_ne!(pair.state(A), Some(State::Diverged));
         pair.take_notices();
         if flap == 1000 {
-            early = Some(Side::BOTH.map(|side| pair.disk_blocks(side)));
+            early = Some(Side::BOTH.map(|side| pair.file_blocks(side)));
         }
     }
     pair.heal_and_settle();
     for side in Side::BOTH {
-        let disk_blocks = early.unwrap()[side];
+        let (before, after) = (early.unwrap()[side], pair.file_blocks(side));
         assert!(pair.status(side).remembered_generations <= 32);
-        assert!(pair.disk_blocks(side) <= disk_blocks + 16, "{side}'s files keep growing");
+        // The main files, and then the twins.
+        let main = twinvol_store::disk::File::MAIN.len();
+        for files in [0..main, main..after.len()] {
+            let [was, is] = [before, after].map(|it| it[files.clone()].iter().sum::<usize>());
+            assert!(is <= was + 16, "{side}'s files keep growing: {before:?} to {after:?}");
+        }
     }
     assert!(blocks_copied(&pair) <= 2 * 10_000, "more was copied than written");
 }
