@@ -55,6 +55,8 @@ pub(super) const SPARES: NoteKey = NoteKey(0, 78);
 pub(super) const REMADE: NoteKey = NoteKey(0, 83);
 /// See [`Holder`](super::under_holes::Holder).
 pub(super) const HOLDER: NoteKey = NoteKey(0, 137);
+/// See [`under_last_commits`](super::under_holes::under_last_commits).
+pub(super) const OLDER_BLOCKS: NoteKey = NoteKey(0, 138);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;

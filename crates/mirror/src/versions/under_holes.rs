@@ -6,18 +6,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use twinvol_store::disk::Disk;
-use twinvol_store::{BlockSet, Mark, Record, Recovered, Room, Set, SetOp, VersionId, read_now};
+use twinvol_store::{
+    BLOCK_BYTES, BlockSet, Contents, Mark, Record, Recovered, Room, Set, SetOp, VersionId, read_now,
+};
 
 use super::catalogue::Listing;
-use super::notes::{self, HOLDER};
+use super::notes::{self, HOLDER, OLDER_BLOCKS};
 use super::state::Versions;
 
 /// The salt of such a copy. Other copies of single blocks have 0, and every release passes a salt on.
 const UNDER_HOLES: u32 = 1;
 /// A hole in the replica that is mended within this needs no copy. A switch waits about as long.
 const PASSING: Duration = Duration::from_secs(20);
+/// Of [`OLDER_BLOCKS`]: a block's number, and its data.
+const ENTRY_BYTES: usize = size_of::<u32>() + BLOCK_BYTES;
 
 impl Listing {
     pub(super) fn is_under_holes(&self) -> bool {
@@ -33,26 +37,19 @@ pub(super) struct Holder {
     awaits: Option<(VersionId, Duration)>,
 }
 
-#[derive(Default)]
-pub(super) struct UnderHoles {
-    /// See [`under_last_commits`], until the log has room for them.
-    last_commits: BTreeMap<u32, Bytes>,
-    pub(super) holder: Option<Holder>,
-}
-
-impl UnderHoles {
-    pub(super) fn at_start(disk: &mut dyn Disk, store: &Recovered) -> UnderHoles {
-        let version = notes::load(store.contents.note(HOLDER)).ok();
-        let holder = version
-            .filter(|&it| store.contents.has(it))
-            .map(|version| Holder { version, awaits: None });
-        UnderHoles { last_commits: under_last_commits(disk, store), holder }
+impl Holder {
+    pub(super) fn at_start(contents: &Contents) -> Option<Holder> {
+        let version = notes::load(contents.note(HOLDER)).ok();
+        version.filter(|&it| contents.has(it)).map(|version| Holder { version, awaits: None })
     }
 }
 
 /// What the volume had in the blocks that the store cannot read in its last commits. Those may have been
 /// answered, so they stay. But they may as well be torn, and these the last that were answered.
-fn under_last_commits(disk: &mut dyn Disk, store: &Recovered) -> BTreeMap<u32, Bytes> {
+///
+/// The record must join the first commit, after which no start finds them. A note needs no slot, which a full
+/// disk may lack for good.
+pub(super) fn under_last_commits(disk: &mut dyn Disk, store: &Recovered) -> Option<Record> {
     let (contents, covered) = (&store.contents, &store.doubts.covered);
     let mut holes = BlockSet::new();
     for &(block, new, _) in covered {
@@ -63,7 +60,10 @@ fn under_last_commits(disk: &mut dyn Disk, store: &Recovered) -> BTreeMap<u32, B
     // Of several for one block, the last that can be read stays.
     let older = covered.iter().filter(|(block, ..)| holes.contains(*block));
     let read = older.flat_map(|&(block, _, old)| read_now(disk, vec![(block, old)]).0);
-    read.filter_map(|it| Some((it.number, it.data?))).collect()
+    let blocks = BTreeMap::from_iter(read.filter_map(|it| Some((it.number, it.data?))));
+    let entries = blocks.iter().flat_map(|(block, data)| [&block.to_le_bytes()[..], data].concat());
+    let bytes = Bytes::from_iter(entries);
+    (!bytes.is_empty()).then_some(Record::Append { key: OLDER_BLOCKS, bytes })
 }
 
 impl Versions {
@@ -82,21 +82,21 @@ impl Versions {
 
     /// The replica has an earlier write of the peer's in this block, and is about to get a hole there.
     pub(super) fn hold_under_hole(&mut self, replica: VersionId, block: u32) {
-        let holder = self.under_holes.holder.take().map(|it| it.version);
+        let holder = self.holder.take().map(|it| it.version);
         let version = holder.unwrap_or_else(|| self.log.store_mut().branch(replica));
         if holder.is_none() {
             notes::save(self.log.store_mut(), HOLDER, &version);
         }
         self.share(replica, version, (block..block + 1).into());
         self.edit(Set::Changed(version), SetOp::Union, (block..block + 1).into());
-        self.under_holes.holder =
+        self.holder =
             Some(Holder { version, awaits: Some((replica, self.now + PASSING)) });
     }
 
     /// At the end of each turn.
     pub(super) fn review_under_holes(&mut self) {
         self.keep_under_last_commits();
-        let Some(&Holder { version, awaits }) = self.under_holes.holder.as_ref() else { return };
+        let Some(&Holder { version, awaits }) = self.holder.as_ref() else { return };
         let mut blocks = self.set(Set::Changed(version)).clone();
         if let Some((replica, until)) = awaits.filter(|it| self.contents().has(it.0)) {
             blocks = blocks.intersection(self.set(Set::Lost(replica)));
@@ -104,7 +104,7 @@ impl Versions {
                 return;
             }
         }
-        self.under_holes.holder = None;
+        self.holder = None;
         notes::remove(self.log.store_mut(), HOLDER);
         // `empty` drops it, once the peer can read all of those blocks.
         if self.contents().has(version) {
@@ -118,15 +118,18 @@ impl Versions {
         }
     }
 
-    /// This joins the first commit that has room.
+    /// Makes a copy of what a start has noted, once there is room.
     fn keep_under_last_commits(&mut self) {
-        let count = self.under_holes.last_commits.len();
+        let count = self.contents().note(OLDER_BLOCKS).len() / ENTRY_BYTES;
         if count == 0 || self.log.store_mut().room(count) != Room::Yes {
             return;
         }
         let volume = self.volume();
         let (branch, mut blocks) = (self.log.store_mut().branch(volume), BlockSet::new());
-        for (block, data) in std::mem::take(&mut self.under_holes.last_commits) {
+        let mut entries = Bytes::copy_from_slice(self.contents().note(OLDER_BLOCKS));
+        notes::remove(self.log.store_mut(), OLDER_BLOCKS);
+        for _ in 0..count {
+            let (block, data) = (entries.get_u32_le(), entries.split_to(BLOCK_BYTES));
             self.log.store_mut().write_to_slot(branch, block, data, Mark::Fetched);
             blocks.insert_range(block..block + 1);
         }
