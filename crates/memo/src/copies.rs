@@ -18,6 +18,10 @@ impl dyn Keeper {
         self.memo_mut().copies.retain(|copy| (copy.id, copy.salt) != (id, salt));
     }
 
+    pub fn has_noted_copy(&self, id: CopyId, salt: u32) -> bool {
+        self.memo().copies.iter().any(|copy| (copy.id, copy.salt) == (id, salt))
+    }
+
     pub fn copies_on_peer(&self) -> impl Iterator<Item = CopyId> {
         self.memo().copies.iter().filter(|it| it.is_on_peer).map(|it| it.id)
     }

@@ -75,6 +75,13 @@ impl Versions {
         self.list_formers(|it| it.copy.listing.id == id);
     }
 
+    /// At a start. 0.3.0 lists them all, and this disk may be a backup. Only a release ends what has been a copy.
+    pub(super) fn list_noted_formers(&mut self) {
+        let listings = self.catalogue.formers.iter().map(|it| &it.copy.listing);
+        let noted = listings.filter(|it| self.memo().has_noted_copy(it.id, it.salt));
+        Vec::from_iter(noted.map(|it| it.id)).into_iter().for_each(|id| self.list_former(id));
+    }
+
     /// Those copies cannot be relied on any more.
     pub(crate) fn list_parts_of(&mut self, is_in_doubt: impl Fn(CopyId) -> bool) {
         self.list_formers(|it| is_in_doubt(it.part_of));

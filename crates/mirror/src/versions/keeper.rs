@@ -122,7 +122,7 @@ impl Keeper for Versions {
     }
 
     fn salt_of(&self, copy: CopyId) -> Option<u32> {
-        // A return to 0.3.0 may have noted a former replica as a copy.
+        // A backup may have as a former replica what has since become a copy.
         self.catalogue.get(copy).or(self.catalogue.former(copy)).map(|copy| copy.listing.salt)
     }
 

@@ -89,8 +89,7 @@ impl Versions {
         }
         self.share(replica, version, (block..block + 1).into());
         self.edit(Set::Changed(version), SetOp::Union, (block..block + 1).into());
-        self.holder =
-            Some(Holder { version, awaits: Some((replica, self.now + PASSING)) });
+        self.holder = Some(Holder { version, awaits: Some((replica, self.now + PASSING)) });
     }
 
     /// At the end of each turn.
