@@ -27,7 +27,7 @@ The last was chosen, since data comes before sales. It removed about 490 lines a
 ## Making it easy to leave
 
 - `release` needs no link on a node that is full. The first version asked whether a write had failed, which a restart forgets, and the command line still refused. It now goes by the room that is left, from half of the reserve on.
-- Two disks that a *divergence* has filled may have no room for each other's last sales. `resolve` then refuses, and a disk must grow. No command drops a version that is on one disk only.
+- Two disks that a *divergence* has filled may have no room for each other's last sales. `resolve` then refuses. A disk must grow, or an operator [saves one version elsewhere and releases it](checks-0.4.0-core.md#two-disks-that-a-divergence-has-filled).
 
 ## What stays
 

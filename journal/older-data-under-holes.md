@@ -24,5 +24,5 @@ That data goes into a copy of those blocks alone (`versions/under_holes.rs`). Th
 ## Cost and limits
 
 One `release`, even if the block is mended later. It counts as unsettled until then.
-At a start the older blocks wait in memory until the log has room. On a full disk they are lost if the node then stops after another commit.
+On a full disk a start's older blocks [wait in a note](bugs/U40-the-older-block-waits-in-memory.md), and are listed only once there is room.
 A write that the memo knows to have been answered, and whose sector then goes bad, gets no copy: that is plain damage, and its older data was rightly overwritten.

@@ -60,7 +60,7 @@ Two stricter rules were built and dropped.
 | The answer also follows the writes that the guest has read, and holds up behind a trial | The host's sale waited 350 ms for the guest's memo, and a write that had been taken now got EIO |
 
 So G38 now says that two writes which are in flight together may land in either order. That still happens if a pause and a backlog
-together outlast the limit, or if the older write waits for the guest's memo. A guest of 0.3.0 knows no `Call`, and is not waited for at all.
+together outlast the limit, or if the older write waits for the guest's memo. A guest of 0.3.0 knows no `Call`, and [gets a ping](U42-no-wait-for-a-guest-of-0.3.0.md).
 
 A client that stopped within a request made the guest keep every later call. It now keeps 256 dates at most. Such a client holds the
 host's writes up once, for the limit, and they are then not held for that guest until it answers again.
