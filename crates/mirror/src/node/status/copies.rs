@@ -62,7 +62,7 @@ impl Node {
         let versions = &self.parts.versions;
         if versions.catalogue().doubt_copies_pile_up() {
             let sentence = format!(
-                "{} copies of writes in flight are held, and from {} on the pair no longer \
+                "{} copies of writes in flight or of older data are held, and from {} on the pair no longer \
                  merges by itself, and needs an operator after a crash; see `twinvol copies`, then \
                  `twinvol release` or `twinvol fleet release --in-flight`",
                 versions.catalogue().doubt_copies().count(),
