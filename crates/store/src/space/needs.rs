@@ -8,6 +8,7 @@ use crate::contents::Contents;
 use crate::disk::File;
 use crate::format::Checkpoint;
 use crate::log::checkpoint::journal_limit;
+use crate::twinning::Twins;
 use crate::{BLOCK_BYTES, Tuning};
 
 /// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.
@@ -51,7 +52,10 @@ pub(crate) fn checkpoint(contents: &Contents, current: &Checkpoint, tuning: &Tun
     let changes = counts.puts / 2 + counts.runs + counts.steps + contents.directory.pages;
     let dump = (NOTES_BYTES + marks + changes * CHANGE_BYTES).max(current.dump_bytes / 4 * 5);
     let least = (dump + 2 * journal_limit(dump, tuning)).div_ceil(BLOCK_BYTES as u64);
-    Need { least, wanted: least, steps: [1, least / 16], most: [u64::MAX; 2] }
+    // A file system puts a step of the twin right after that of the file, so a block is one step from its twin.
+    let apart = if contents.twins == Twins::None { 0 } else { contents.geometry().zone_blocks };
+    let step = (least / 16).max(apart.into());
+    Need { least, wanted: least, steps: [1, step], most: [u64::MAX; 2] }
 }
 
 /// The cells that the sweep may need if so many more blocks are written. One change can split a segment.

@@ -84,6 +84,8 @@ pub(super) struct Chaos {
     /// After so many more operations that change something, all fail.
     pub(super) life: Option<u32>,
     pub(super) longest_write_blocks: usize,
+    /// In the order in which they were made.
+    pub(super) reservations: Vec<(File, Range<u32>)>,
 }
 
 fn blocks_of(offset: u64, bytes: u64) -> Range<u32> {
@@ -168,6 +170,7 @@ impl Chaos {
             Op::Reserve { file, offset, bytes } | Op::Refill { file, offset, bytes } => {
                 self.find_room(file, blocks_of(offset, bytes))?;
                 self.edit(file, Edit::Reserve(blocks_of(offset, bytes)));
+                self.reservations.push((file, blocks_of(offset, bytes)));
             }
             Op::Punch { .. } if self.cannot_punch => return Err(DiskError::NoSpace),
             Op::Punch { file, offset, bytes } => {

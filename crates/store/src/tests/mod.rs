@@ -18,5 +18,6 @@ mod rig;
 mod space;
 mod sparse;
 mod starts;
+mod strangers;
 mod stretches;
 mod sweeping;

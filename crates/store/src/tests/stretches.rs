@@ -11,15 +11,15 @@ use crate::entry::{Address, narrow};
 use crate::rules::{BROKEN, Rule};
 use crate::{FORMAT, Mark, STRETCH_BLOCKS, Tuning, offset_of};
 
-const BLOCKS: u32 = 70;
-const NEW: u32 = 1000;
+pub(super) const BLOCKS: u32 = 70;
+pub(super) const NEW: u32 = 1000;
 
 fn stretch(first: u32) -> Range<u32> {
     first..first + narrow(STRETCH_BLOCKS)
 }
 
 /// Block `n` had the value `n + 1`, and has `n + NEW`. Most are swept, some only journaled, and some only logged.
-fn lived_in(tuning: Tuning, format: u32) -> Rig {
+pub(super) fn lived_in(tuning: Tuning, format: u32) -> Rig {
     let mut rig = Rig::new(BLOCKS, tuning);
     rig.write((0..20).map(|block| (block, block + 1)));
     (20..BLOCKS).for_each(|block| rig.write([(block, block + 1)]));
@@ -34,7 +34,7 @@ fn lived_in(tuning: Tuning, format: u32) -> Rig {
 }
 
 /// Starts on a disk whose stretch is ruined. No block has older data, and only those that lay there have none.
-fn start_despite(
+pub(super) fn start_despite(
     mut disk: Chaos,
     (file, blocks, ruin): (File, Range<u32>, Ruin),
     durable: Option<u64>,
@@ -54,7 +54,7 @@ fn start_despite(
     Rig::with(disk, store, tuning.clone())
 }
 
-fn survives_every_stretch(rig: &Rig, step: usize) {
+pub(super) fn survives_every_stretch(rig: &Rig, step: usize) {
     let durable = Some(rig.store.durable_commit());
     for file in File::ALL {
         let written = rig.disk.image(file).blocks.keys().last().map_or(0, |it| it + 1);
@@ -285,7 +285,7 @@ fn write_only_to(rig: &mut Rig, value: u32, is_reached: impl Fn(File) -> bool) {
     }
 }
 
-fn at_rest() -> Rig {
+pub(super) fn at_rest() -> Rig {
     let mut rig = lived_in(Tuning::tiny(), FORMAT);
     rig.pass(Duration::from_secs(2));
     rig
