@@ -60,7 +60,7 @@ So it costs 5 to 10%. The kernel merges most of the two flushes. Not tried: one 
 A disk that refuses to write over its bad sectors still fails.
 
 A twin is read only when its main file has failed, and by the daily scrub. Which sectors a file gets is the file system's choice. The files are reserved
-in steps of a MiB or more, so a block and its twin lie at least that far apart as a rule, but nothing forces that.
+in steps of a MiB or more, so a block and its twin lie at least that far apart as a rule ([U51](bugs/U51-a-block-lies-beside-its-twin.md)), but nothing forces that ([U52](bugs/U52-one-stretch-over-two-files.md)).
 
 The twins double the map, which is 0.1% to 0.3% of the data, and what the sweep writes of it. To keep a new node within 32 MiB, the shortest journal
 that is worth a dump went from 2 MiB to 512 KiB.
@@ -75,7 +75,8 @@ A store is made in format 7, because it may be about to join a node of 0.3.0, wh
 peer that reads 8, in a moment. So a new pair is protected from then on, and every simulated schedule converts. A node that has never met such a peer is not protected.
 
 A store of format 8 without one of its twin files is a store of format 7, and converts again. That covers a script that copies the six files it knows.
-The third superblock counts only if both others are damaged, and a start in format 7 empties the twins, so a restore over newer twins is harmless.
+The third superblock counts only if both others are damaged, and a start in format 7 empties the twins, so a restore of format 7 over newer twins is harmless.
+One of format 8 was not, until twins of another time counted as missing ([U50](bugs/U50-a-restore-beside-later-twins-loses-blocks.md)).
 
 ## Parity over the data
 
