@@ -21,4 +21,4 @@ Each question is also sent from the node's own address. A linked standby asks ev
 
 ## Cost
 
-Two broadcasts from the standby every 2 s, and twice as many questions as before. A router with local proxy ARP answers the second kind for any address, so that the service could not start there; that was not tried.
+Two broadcasts from the standby every 2 s, and twice as many questions as before. A router with local proxy ARP answers the second kind for any address, which was [U70](U70-proxy-arp-keeps-the-service-down.md).

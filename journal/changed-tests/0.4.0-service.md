@@ -13,3 +13,4 @@
 | Installed: `frozen_in_a_cut` and its kin | It failed twice on a slow host. The freeze outlasted `WatchdogSec=`, and the restarted daemon made way before it wrote, so the pair was level where a divergence was awaited | Only after such a restart, a level pair is taken too. The same node must stop, and every sale is looked for |
 | Installed: `lost_carrier`, which is new | In its first run the move began on time, but one wait of 120 s had to cover the takeover, a stop and a slow start | One wait for the move, and the usual one for sales |
 | Installed: `package_update`, which is new | It also ran PostgreSQL's `postinst` by hand, which fails outside `dpkg` | Only `invoke-rc.d`, by which that script starts the unit |
+| `a_seller_is_heard_where_frames_from_no_address_are_dropped` | A machine that has never sent a runner's question cannot be told from a proxy ([U70](../bugs/U70-proxy-arp-keeps-the-service-down.md)) | The same name. The seller asks until it has been heard, and is then as silent as before |

@@ -4,13 +4,15 @@
 //! for that, which a move cannot spare.
 //!
 //! Each question is sent from no address, as is usual for a probe, and also from the machine's own, since
-//! a switch that inspects ARP may drop the first kind.
+//! a switch that inspects ARP may drop the first kind. A router with local proxy ARP answers the second
+//! kind for any address, so such an answer counts only from a card that has been heard to run the service.
 
 use std::fmt;
 use std::io::Read;
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::str::FromStr;
+use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -34,6 +36,13 @@ const QUESTIONS: u32 = 3;
 const ANSWER_TIME: Duration = Duration::from_millis(60);
 const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 const LONGEST_FRAME: usize = 64;
+
+/// That from which a [`Rival`] has last heard a message. It holds for the probes of every thread.
+static PEERS_CARD: Mutex<Option<Card>> = Mutex::new(None);
+
+fn peers_card() -> MutexGuard<'static, Option<Card>> {
+    PEERS_CARD.lock().expect("nothing panics with it")
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -69,10 +78,12 @@ impl Rival {
             && let Ok(length) = self.socket.read(&mut bytes)
         {
             let frame = Frame::parse(&bytes[..length]).filter(|it| it.target == self.ip);
-            match frame.and_then(|it| it.message.filter(|_| is_foreign(it.card))) {
-                Some(Message::Sells(standing)) => self.heard = Some((standing, began)),
-                Some(Message::Reserves) => self.reserved_at = Some(began),
-                None => {}
+            let told = frame.and_then(|it| Some((it.card, it.message?)));
+            let Some((card, message)) = told.filter(|it| is_foreign(it.0)) else { continue };
+            *peers_card() = Some(card);
+            match message {
+                Message::Sells(standing) => self.heard = Some((standing, began)),
+                Message::Reserves => self.reserved_at = Some(began),
             }
         }
     }
@@ -174,7 +185,7 @@ impl Address {
                 while asked.elapsed() < ANSWER_TIME {
                     let frame =
                         socket.read(&mut bytes).ok().and_then(|it| Frame::parse(&bytes[..it]));
-                    if frame.is_some_and(|it| it.sender == self.ip && is_foreign(it.card)) {
+                    if frame.is_some_and(|it| self.is_claimed_by(&it)) {
                         return Ok(Probe::Answers);
                     }
                 }
@@ -182,6 +193,14 @@ impl Address {
             anyhow::Ok(Probe::Silent)
         };
         probe().unwrap_or(Probe::NoNetwork)
+    }
+
+    fn is_claimed_by(self, frame: &Frame) -> bool {
+        let may_be_a_proxys =
+            frame.is_reply && !frame.target.is_unspecified() && frame.target != self.ip;
+        frame.sender == self.ip
+            && (!may_be_a_proxys || *peers_card() == Some(frame.card))
+            && is_foreign(frame.card)
     }
 
     fn ask(self, socket: &Socket, card: Card, message: Option<Message>) -> Result<()> {
@@ -270,6 +289,7 @@ mod tests {
     use super::*;
 
     const ADDRESS: Address = Address { ip: Ipv4Addr::new(192, 0, 2, 10), prefix: 24 };
+    const STANDING: Standing = Standing { seniority: Duration::from_secs(61), is_starting: true };
 
     fn shell(script: &str) {
         crate::tool::run("sh", ["-ec", script]).unwrap();
@@ -308,18 +328,43 @@ mod tests {
         })
     }
 
-    /// It sends nothing unasked, so there is nothing to overhear.
+    /// Once it has been heard to sell, it sends nothing unasked, so there is nothing to overhear.
     #[test]
     fn a_seller_is_heard_where_frames_from_no_address_are_dropped() {
-        let _seller = beside_a_seller(|| {});
+        let _seller = beside_a_seller(|| {
+            if peers_card().is_none() {
+                ADDRESS.probe_telling(Some(STANDING));
+            }
+        });
+        let mut rival = ADDRESS.rival().unwrap();
+        assert!(comes_true(|| {
+            rival.listen();
+            rival.standing().is_some()
+        }));
         assert!(comes_true(|| ADDRESS.probe() == Probe::Answers));
         assert_eq!("192.0.2.11/24".parse::<Address>().unwrap().probe(), Probe::Silent);
     }
 
+    /// U70. The machine at the other end is a router with local proxy ARP, and nobody has the address.
+    #[test]
+    fn a_router_that_answers_for_every_address_does_not_keep_the_service_from_one() {
+        let _router = beside_a_seller(|| {
+            shell(
+                "cd /proc/sys/net/ipv4; echo 0 >neigh/eth0/proxy_delay
+                 echo 1 >conf/eth0/forwarding; echo 1 >conf/eth0/proxy_arp_pvlan",
+            );
+        });
+        let free = "192.0.2.11/24".parse::<Address>().unwrap();
+        assert!(comes_true(|| {
+            std::net::UdpSocket::bind("0.0.0.0:0").unwrap().send_to(b"", (free.ip, 9)).unwrap();
+            crate::tool::run("ip", ["neighbour"]).unwrap().contains("lladdr")
+        }));
+        assert_eq!(free.probe(), Probe::Silent);
+        free.hold(None).unwrap();
+    }
+
     #[test]
     fn only_a_sellers_question_for_this_address_tells_a_seniority() {
-        const STANDING: Standing =
-            Standing { seniority: Duration::from_secs(61), is_starting: true };
         let _seller = beside_a_seller(|| _ = ADDRESS.probe_telling(Some(STANDING)));
         let mut other = "192.0.2.11/24".parse::<Address>().unwrap().rival().unwrap();
         let mut rival = ADDRESS.rival().unwrap();

@@ -64,6 +64,7 @@ pub(crate) fn question(
 
 pub(crate) struct Frame {
     pub(crate) card: Card,
+    pub(crate) is_reply: bool,
     pub(crate) sender: Ipv4Addr,
     pub(crate) target: Ipv4Addr,
     pub(crate) message: Option<Message>,
@@ -76,8 +77,9 @@ impl Frame {
         let sells = |millis, is_starting| {
             Message::Sells(Standing { seniority: Duration::from_millis(millis), is_starting })
         };
+        let is_reply = frame[20..22] != REQUEST;
         let message = match frame[32..38] {
-            _ if frame[20..22] != REQUEST => None,
+            _ if is_reply => None,
             [MARK, RESERVING, 0, 0, 0, 0] => Some(Message::Reserves),
             [MARK, kind @ (SELLING | STARTING), a, b, c, d] => {
                 Some(sells(u32::from_be_bytes([a, b, c, d]).into(), kind == STARTING))
@@ -89,7 +91,13 @@ impl Frame {
                 .map(|(millis, rest)| sells(u64::from_be_bytes(*millis), rest.starts_with(&[1]))),
         };
         let card = *frame[22..].first_chunk()?;
-        (frame[12..20] == ARP).then_some(Frame { card, sender: ip(28)?, target: ip(38)?, message })
+        (frame[12..20] == ARP).then_some(Frame {
+            card,
+            is_reply,
+            sender: ip(28)?,
+            target: ip(38)?,
+            message,
+        })
     }
 }
 
