@@ -6,7 +6,8 @@
 //! - What a member target pulls in, since a target is only a list.
 //! - What a member service pulls in, if that is bound to a member, or nothing else starts it.
 //!
-//! systemd's own targets and twinvol's units never are, and what they pull in is the machine's.
+//! systemd's own targets, twinvol's units and those that the boot or the network waits for never are, and
+//! what they pull in is the machine's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,16 @@ use crate::systemd::Properties;
 const NEEDS: &str = "Requires,BindsTo";
 const PULLS: &str = "Requires,BindsTo,Wants,Upholds";
 const PULLED_BY: &str = "RequiredBy,BoundBy,WantedBy,UpheldBy,TriggeredBy";
-const OTHERS: &str = "ConsistsOf,LoadState,Documentation,DefaultDependencies,BusName";
+const OTHERS: &str = "ConsistsOf,LoadState,Documentation,DefaultDependencies,BusName,Before";
+/// A member waits for the runner and the mount, so it cannot be something that these wait for.
+const EARLY: [&str; 6] = [
+    "local-fs.target",
+    "sysinit.target",
+    "basic.target",
+    "network-pre.target",
+    "network.target",
+    "network-online.target",
+];
 
 type Units = BTreeSet<String>;
 
@@ -126,6 +136,7 @@ fn is_the_machines(unit: &Properties) -> bool {
         || unit.id().starts_with("twinvol-service@")
         || unit.id().starts_with("twinvol-data@")
         || unit.get("Documentation").contains("man:systemd.special(7)")
+        || unit.units("Before").iter().any(|it| EARLY.contains(&it.as_str()))
 }
 
 fn is_target(unit: &str) -> bool {
@@ -233,6 +244,22 @@ mod tests {
         );
         assert_eq!(names(family.shared()) + &names(family.minor), "");
         assert_eq!(names(family.members), "depot.target till.service");
+    }
+
+    /// U71.
+    #[test]
+    fn what_the_boot_or_the_network_waits_for_is_no_member_even_of_a_target() {
+        let family = family(
+            "depot.target",
+            &[
+                "depot.target; Wants=nfs.service nftables.service networking.service wait.service",
+                "nfs.service; DefaultDependencies=no; Before=depot.target multi-user.target",
+                "nftables.service; DefaultDependencies=no; Before=network-pre.target shutdown.target",
+                "networking.service; DefaultDependencies=no; Before=network.target",
+                "wait.service; Before=network-online.target",
+            ],
+        );
+        assert_eq!(names(family.members), "depot.target nfs.service");
     }
 
     #[test]
