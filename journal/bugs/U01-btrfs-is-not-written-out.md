@@ -21,4 +21,4 @@ A mount is looked up in `mountinfo`. `service set` takes only ext3, ext4 and XFS
 
 ## Cost
 
-No new service can be on btrfs. On one that is, the remount fails while an outside program has a file open for writing, and its later unsynced writes are lost with no error. A freeze would stop those, but would leave the writer and the machine's shutdown waiting for good; it was not tried.
+No new service can be on btrfs. On one that is, the remount fails while an outside program has a file open for writing, which was [U72](U72-btrfs-takes-writes-after-its-shutdown.md).

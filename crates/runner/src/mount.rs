@@ -108,12 +108,14 @@ pub(crate) fn shut_down(device: &str, point: &str) -> Result<()> {
 }
 
 /// The next best for a kind that [`check_kind`] refuses. It holds for every mount of the file system,
-/// but fails while any file is open for writing.
+/// but fails while any file is open for writing. Each later write then waits for the device, and so
+/// fails once that has gone.
 fn make_read_only(root: &File, point: &str) -> Result<(), Errno> {
     let (began, flags) =
-        (Instant::now(), MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV);
+        (Instant::now(), MountFlags::SYNCHRONOUS | MountFlags::NOSUID | MountFlags::NODEV);
+    let _it_may_be_dead = rustix::mount::mount_remount(point, flags, "");
     loop {
-        match rustix::mount::mount_remount(point, flags, "") {
+        match rustix::mount::mount_remount(point, flags | MountFlags::RDONLY, "") {
             Err(Errno::BUSY) if began.elapsed() < RELEASE_LIMIT => {
                 std::thread::sleep(Duration::from_millis(20));
             }
@@ -346,6 +348,16 @@ mod tests {
             assert_eq!(check_kind(kind).is_ok(), kind != "btrfs");
             tool::run("grep", ["-q", "the last sale of the day", image]).expect(kind);
         }
+    }
+
+    /// U72. A new kernel can shut btrfs down, so this goes straight to what an older one is left with.
+    #[test]
+    fn without_a_shutdown_an_open_file_takes_no_write_that_the_volume_lacks() {
+        let Mounted { image, point, .. } = &Mounted::of("btrfs");
+        let mut open = File::create(format!("{point}/open")).unwrap();
+        assert_eq!(make_read_only(&File::open(point).unwrap(), point), Err(Errno::BUSY));
+        open.write_all(b"a sale after closing time").unwrap();
+        tool::run("grep", ["-q", "a sale after closing time", image]).unwrap();
     }
 
     #[test]
