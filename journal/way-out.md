@@ -35,3 +35,8 @@ The first form of that correction covered the test's distant links too. There it
 Before Linux 6.15, a lost packet with none behind it waits 200 ms. The only writer's pings already follow each one. Now any node pings while a write waits, for a minute after a loss.
 With two writers of 50 a second, 5% loss and the long timer, the longest wait went from 915 ms to 420 and 425, and the worst five seconds from 87% done to over 99%. Those are single runs of 10 s.
 Stalls of 200 ms remain, about one a second. I guess that the congestion window is then too small for a ping, and did not trace it.
+
+## The debt during a trial
+
+With store format 8, two seeds of twelve stayed for 30 s beside a way out of 150 kB/s, with twelve sales at once. While a trial's ballast was on the link, each turn
+could lower the writes' debt but not raise it. So the debt fell by about 0.3 s for each second of a trial, where it rose by 0.5 s otherwise. It now stands still, and all twelve leave.
