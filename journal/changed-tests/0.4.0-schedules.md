@@ -1,0 +1,7 @@
+# A fixed schedule that meets K43
+
+Store format 8 has more disk operations, so each schedule makes other draws. Seed 5000000000069, with `--lasting --with trims,impatience`, now meets K43:
+the only writer leaves a slow link, its disk refuses the lone commit, and the write gets ENOSPC although the peer could have taken it. Nothing is lost.
+
+K43 is a limit in the guarantees, and its cure diverged the pair. The seeds and the oracle are as they were. `KNOWN` in `random.rs` names that one seed and its
+one message. The schedule still runs to its end, any other failure in it counts, and the test fails if that error no longer occurs.
