@@ -197,7 +197,8 @@ impl Depot {
         self.disks[side.index()].restore(backup.platter)?;
         *self.ledger.lock().volume(side) = backup.sales;
         if by_copying {
-            self.copied_back = Some(super::CopiedBack { side, was_shown: false });
+            let peer_was_down = self.conditions[side.other().index()] == Condition::Down;
+            self.copied_back = Some(super::CopiedBack { side, peer_was_down, was_shown: false });
             let script = r#"cp -a --sparse=always "$0" "$1" && rm -r "$0"/* &&
                 cp -a "$1"/* "$0" && sync -f "$0" && rm -r "$1""#;
             let (data, tape) = (self.node(side).settings.dir.join("data"), self.fresh_path("tape"));

@@ -55,6 +55,8 @@ pub(crate) const CRITICAL: Option<i32> = Some(2);
 /// A node's files have been copied back in this round, which is a possible loss.
 struct CopiedBack {
     side: Side,
+    /// The other node may then not have seen it go, and report a loss of unknown size instead (G35).
+    peer_was_down: bool,
     /// An `accept` has come after the report, or was of that old disk itself.
     was_shown: bool,
 }

@@ -17,6 +17,14 @@ fn has_possible_loss(status: &Value) -> bool {
     !list(&status["possible_losses"]).is_empty()
 }
 
+impl CopiedBack {
+    fn is_reported_in(&self, status: &Value) -> bool {
+        let covers = |loss: &Value| loss["node"] == self.side.name() && loss["blocks"].is_null();
+        has_possible_loss(status)
+            || (self.peer_was_down && list(&status["losses"]).iter().any(covers))
+    }
+}
+
 impl Depot {
     /// Runs a command that `promise` says must succeed, and leave one of the `events` in the log.
     pub(crate) fn decide(
@@ -28,8 +36,10 @@ impl Depot {
     ) -> Result<()> {
         let before = self.times_logged(side, events)?;
         if words.contains(&"accept") {
-            let is_listed = has_possible_loss(&self.status(side));
-            self.copied_back.iter_mut().for_each(|it| it.was_shown |= is_listed || it.side == side);
+            let status = self.status(side);
+            if let Some(it) = &mut self.copied_back {
+                it.was_shown |= it.is_reported_in(&status) || it.side == side;
+            }
         }
         require(self.run(side, words)?).context(promise)?;
         self.score.reach(&format!("commands: {}", words.join(" ")), 1);
@@ -116,7 +126,7 @@ impl Depot {
     }
 
     fn accept_copied_files(&mut self, copied_back: CopiedBack) -> Result<()> {
-        let CopiedBack { side: copied, was_shown } = copied_back;
+        let CopiedBack { side: copied, was_shown, .. } = copied_back;
         if was_shown && !Side::BOTH.into_iter().any(|side| has_possible_loss(&self.status(side))) {
             return Ok(());
         }
