@@ -53,7 +53,11 @@ pub(super) fn empty(stage: &Stage, cast: &Cast) -> Result<()> {
 /// A node has sold through its peer. In a cut its old volume is accepted, and a client opens that.
 pub(super) fn accept(stage: &Stage, cast: &Cast) -> Result<()> {
     let node = cast.victim;
-    stage.move_data(node, true)?;
+    // Moved files would count as a restore, after which the node refuses a process as old as this one.
+    stage.kill(node)?;
+    stage.depot.change_data_disk(node, true)?;
+    stage.start_and_await(node)?;
+    stage.await_state(node, &[State::Connected])?;
     let mut seller = stage.client(node)?;
     seller.write(0, &block(CACHED))?;
     stage.linger(200..300);
