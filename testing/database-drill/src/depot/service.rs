@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use twinvol_rig::{PATIENCE, Side, nbd};
+use twinvol_rig::{PATIENCE, Side};
 
 use super::{Condition, Depot, holds};
 use crate::mount::Client;
 use crate::office::Office;
 use crate::score::Promise;
+use crate::shell::{command, require, run_within};
 
 /// How long a client is given to do what it may never do.
 const FAIR_CHANCE: Duration = Duration::from_secs(3);
@@ -43,16 +44,17 @@ impl Depot {
 
     /// Opens the volume for writing, and leaves at once. Returns the reason if that is refused.
     pub(crate) fn refusal(&mut self, side: Side) -> Result<Option<String>> {
-        let node = self.node(side);
-        match node.connect(&node.uri(), OPENING).and_then(nbd::Client::disconnect) {
-            Ok(()) => Ok(None),
-            Err(nbd::Error::Refused { message, .. }) => {
-                self.note(&format!("{} refuses an opening: {message}", side.name()));
-                self.check(Promise::OpensOrRefuses, !message.is_empty(), || "no reason".into());
-                Ok(Some(message))
-            }
-            Err(error) => Err(error).context(Promise::OpensOrRefuses),
-        }
+        // A node that has been restored refuses a process as old as the drill, whoever holds the volume.
+        let opening =
+            command!("qemu-io", "-f", "raw", "-c", "quit", self.node(side).uri().to_string());
+        let output = run_within(OPENING, opening).context(Promise::OpensOrRefuses)?;
+        let Some((_, message)) = output.stderr.split_once("server reported: ") else {
+            return require(output).map(|_| None).context(Promise::OpensOrRefuses);
+        };
+        let message = message.trim();
+        self.note(&format!("{} refuses an opening: {message}", side.name()));
+        self.check(Promise::OpensOrRefuses, !message.is_empty(), || "no reason".into());
+        Ok(Some(message.into()))
     }
 
     /// One attempt to mount, start the databases and begin selling.
