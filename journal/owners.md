@@ -12,9 +12,9 @@ Choosing where a write goes could end the link in five ways, so nothing could as
 
 | Step | | State |
 |---|---|---|
-| 1 | Take the log out of `Versions` | To do |
+| 1 | Take the log out of `Versions` | Done |
 | 2 | Make the route a value | Done |
-| 3 | Split the turn: the write path runs in each, and all else on an event or a timer | To do |
+| 3 | Split the turn: the write path runs in each, and all else on an event or a timer | Done, but for [what is left](#what-is-left-of-the-turn) |
 | 4 | One rule for leaving a slow peer | To do |
 | 5 | Put the dating of late writes behind one call | To do |
 | 6 | Split the daemon's event loop | Done |
@@ -33,6 +33,36 @@ The three flags for a guest's waits for its memo became `MemoWaits`, which repor
 
 One thing differs in principle. The old code chose the side before it ended the link, and used that stale answer afterwards. The new code asks again.
 All 300 traces of `scripts/traces 25` are the same.
+
+## The turn
+
+`Node::pump` (`node/path.rs`) is the write path. Seventeen chores are in `node/tend.rs` and `session/chores.rs`. Each runs in a turn with an event
+or a message that is not the path's, and otherwise only when its row in a table says so. The row is the negation of the chore's own first conditions,
+and stands beside them. Nothing was timed.
+
+Three designs were weighed, and only the last was built.
+
+| Design | Why not |
+|---|---|
+| One `tend`, before the path | It changes the order of messages, so the traces could show nothing. A pulse must also follow the chores whose results it tells |
+| One flag, set by events and by a `tend` that leaves work | The path makes work too: a write that finds no room gives up a snapshot, and a commit frees an answer. Each such place would have to set the flag. And one `verify` would have every part polled |
+| A row for each chore, read in each turn, at four places in the old order | It still reads some forty fields in each turn |
+
+Two things show that nothing is skipped wrongly. In three seeds of four, the simulator runs each chore that was not due, and fails if that makes an effect,
+changes the store, starts a read, or queues a message or an answer. That misses a change within the chore's own part, and would even hide it. So the fourth
+seed really skips, as a daemon does. All 480 traces of `scripts/traces 40` stayed the same, a quarter of them of such seeds.
+The planted bugs `snapshots-tended-late` and `answer-tended-late` each failed six of eight seeds, which are all that check.
+
+`Store::start_sync` was thought never to have work. It starts no sync, but it does hand over what completions have called for, such as a checkpoint's next step.
+So it stays, as `follow_completions`.
+
+### What is left of the turn
+
+- `goes_on` is still a flag, set in about 35 places. It now only asks for another turn, in `node/timers.rs`, and decides nothing about what runs.
+- The table wakes nobody. A chore that needs a turn of its own is named in `node/timers.rs` too, or waits for the next heartbeat.
+- The meeting, the receiver of a resync, the switch and decisions are still polled by `Session::take_in`, and the retry of holes by `note_standing`.
+  So are `check_disk`, openings and patience. The pulse is built in each turn, to see whether it has news.
+- The path is one function and not yet one type: it can reach all of `Node`.
 
 ## The event loop
 

@@ -151,6 +151,13 @@ impl Instants {
         self.taken.clear();
     }
 
+    /// Somebody waits for an instant or a snapshot.
+    pub(crate) fn has_work(&self) -> bool {
+        !self.wanted.is_empty()
+            || !self.on_both.is_empty()
+            || self.taken.iter().any(|it| it.unanswered.is_some())
+    }
+
     pub(crate) fn answer_durable(&mut self, versions: &Versions, out: &mut Out) {
         for it in &mut self.taken {
             if it.unanswered.take_if(|ticket| versions.is_durable(*ticket)).is_none() {

@@ -292,12 +292,12 @@ impl EventLoop {
         }
     }
 
-    /// Tells the node what the disk has finished, and starts the sync of a commit that is written.
+    /// Tells the node what the disk has finished, and starts the operations that follow from it.
     /// Returns when the node must be polled on that account, or the disk looked at again.
     fn tend_disk(&mut self, now: Duration) -> Duration {
         let exact = self.now();
         let due = if self.disk.reap(now, exact, &mut self.node) { now } else { Duration::MAX };
-        self.node.start_sync(&mut self.effects);
+        self.node.follow_completions(&mut self.effects);
         self.route_effects(exact);
         due.min(self.disk.submit(now))
     }

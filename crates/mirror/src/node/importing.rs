@@ -38,7 +38,6 @@ impl Node {
         }
     }
 
-    /// In each turn.
     pub(super) fn go_on_importing(&mut self) {
         let (session, Parts { versions, out, .. }) = (self.phase.session(), &mut self.parts);
         let is_level = || session.is_some_and(Session::volumes_are_level);

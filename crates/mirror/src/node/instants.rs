@@ -58,8 +58,8 @@ impl Node {
         self.instants.baton.receive(&mut self.parts.out, message);
     }
 
-    /// In each turn.
-    pub(super) fn serve_instants(&mut self) {
+    /// In each turn, since any write may move the volume's use.
+    pub(super) fn follow_use(&mut self) {
         let (hold, session) = (&self.parts.hold, self.phase.session());
         let serves_one_volume =
             |it: &&Session| !it.is_diverged() && (self.is_current() || it.serves_through_peer());
@@ -80,6 +80,9 @@ impl Node {
         let micros = || u64::try_from(self.parts.versions.unix_time().as_micros()).ok();
         self.instants.outage = is_alone.then(|| self.instants.outage.or_else(micros)).flatten();
         self.instants.is_survivor &= is_alone;
+    }
+
+    pub(super) fn serve_instants(&mut self) {
         for (owner, asked_at) in std::mem::take(&mut self.instants.wanted) {
             self.try_instant(owner, asked_at);
         }

@@ -86,6 +86,11 @@ impl Growth {
         Ok(())
     }
 
+    /// If not, [`Self::send_due`] would do nothing.
+    pub(super) fn has_work(&self) -> bool {
+        self.ours.is_some() || self.awaited.is_some()
+    }
+
     pub(super) fn send_due(&mut self, versions: &Versions, out: &mut Out) {
         let is_durable = |ticket: Ticket| versions.is_durable(ticket);
         if self.awaited.take_if(|it| is_durable(*it)).is_some() {

@@ -82,6 +82,11 @@ impl Snapshots {
         out.send(Lane::Control, SnapshotMessage::Take(command, Box::new(wish)));
     }
 
+    /// If not, [`Self::take_answered`] would do nothing.
+    pub(crate) fn has_answered(&self) -> bool {
+        !self.taken.is_empty()
+    }
+
     pub(crate) fn take_answered(&mut self) -> impl Iterator<Item = (CommandId, CopyId)> {
         self.taken.drain(..)
     }
@@ -165,6 +170,13 @@ impl Snapshots {
         self.is_peer_fetching = whole(versions).any(|Snapshot { listing, .. }| {
             !self.settled_on_peer.contains(&listing.id) && !self.in_feed.contains(&listing.id)
         });
+    }
+
+    /// If not, [`Self::send_due`] would do nothing.
+    pub(super) fn has_news(&self, versions: &Versions) -> bool {
+        (self.are_shared && self.told != versions.snapshots().revision())
+            || self.lacking.is_some()
+            || self.unsaved.is_some()
     }
 
     /// In each turn, before the pulse and the feed's messages.

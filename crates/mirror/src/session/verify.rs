@@ -207,6 +207,11 @@ impl Verifier {
         result.damaged_copy_blocks = result.damaged_copy_blocks.max(damaged);
     }
 
+    /// If not, [`Self::poll`] and [`Self::poll_copies`] would do nothing.
+    pub(super) fn has_work(&self) -> bool {
+        self.run.is_some() || self.copies.is_some()
+    }
+
     pub(super) fn poll(
         &mut self,
         versions: &mut Versions,

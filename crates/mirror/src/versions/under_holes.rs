@@ -92,7 +92,11 @@ impl Versions {
         self.holder = Some(Holder { version, awaits: Some((replica, self.now + PASSING)) });
     }
 
-    /// At the end of each turn.
+    /// If not, [`Self::review_under_holes`] would do nothing.
+    pub(super) fn has_blocks_under_holes(&self) -> bool {
+        self.holder.is_some() || !self.contents().note(OLDER_BLOCKS).is_empty()
+    }
+
     pub(super) fn review_under_holes(&mut self) {
         self.keep_under_last_commits();
         let Some(&Holder { version, awaits }) = self.holder.as_ref() else { return };

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use super::state::Writes;
 use super::write::Write;
 use crate::api::{ClientId, RequestError};
-use crate::liveness::Reprieve;
 use crate::out::Out;
+use crate::reprieve::Reprieve;
 
 impl Writes {
     /// Fails those of the client's writes that the peer has not heard of, and keeps the others from

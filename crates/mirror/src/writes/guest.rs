@@ -11,8 +11,8 @@ use super::tries::Tries;
 use super::write::Write;
 use crate::api::{LinkLoss, RequestError};
 use crate::change::overlap;
-use crate::liveness::Reprieve;
 use crate::out::Out;
+use crate::reprieve::Reprieve;
 use crate::versions::Versions;
 use crate::wire::require;
 
