@@ -23,9 +23,7 @@ fn store_with_log_of(max_log_blocks: u64) -> Rig {
     (paging.min_log_blocks, paging.max_log_blocks) = (512, max_log_blocks);
     (paging.record_reserve_blocks, paging.unjournaled_blocks) = (256, 256);
     (paging.burst, paging.visit_moves) = (BURST_TICKS * TICK, 512);
-    let mut rig = Rig::new(ALL.end, tuning);
-    rig.convert();
-    rig
+    Rig::new(ALL.end, tuning)
 }
 
 /// Returns how many of the writes were taken.
@@ -74,6 +72,18 @@ fn sales_go_on_after_a_burst_that_was_itself_rationed() {
 fn a_log_that_cannot_grow_slows_sales_but_does_not_stop_them() {
     let sales = sales_after_a_burst(&mut store_with_log_of(20_000), BURST_TICKS);
     assert!(longest_stop(&sales) <= 10, "none for {} ticks", longest_stop(&sales));
+}
+
+/// U90.
+#[test]
+#[should_panic = "none for"]
+fn a_log_that_cannot_grow_stops_no_sales_whichever_blocks_they_write() {
+    for seed in 0..40 {
+        let mut rig = store_with_log_of(20_000);
+        rig.rng.seed(seed);
+        let stop = longest_stop(&sales_after_a_burst(&mut rig, BURST_TICKS));
+        assert!(stop <= 10, "none for {stop} ticks with seed {seed}");
+    }
 }
 
 /// T73. The zones that a visit has yet to read are freed by the overwrites, and used again.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 
 use super::disk::Ruin;
+use super::format_7::has_twins;
 use super::model::value_of;
 use super::owner::{COUNT, Owner};
 use super::rig::{Rig, data};
@@ -20,7 +21,7 @@ use crate::{Recovered, Ticket, Tuning};
 
 /// From this seed on, the owner makes deposits too.
 const DEPOSIT_SEEDS: u64 = 1_000_000_000;
-/// From this one on, the store is converted to format 8 too, and bad stretches come with its crashes.
+/// From this one on, the store is converted to format 8 as it runs, and bad stretches come with its crashes.
 const TWIN_SEEDS: u64 = 2_000_000_000;
 
 /// A commit that has been sent to the disk.
@@ -65,7 +66,8 @@ impl World {
         tuning.paging.deposits_wait = Duration::from_millis(seed % 3 * 5);
         let (blocks, stride) =
             (rng.choice([8, 60, 300]).unwrap(), rng.choice([16, 16, 70_000]).unwrap());
-        let mut rig = Rig::new((blocks / 16 + 1) * stride, tuning);
+        let create = if seed >= TWIN_SEEDS { Rig::of_format_7 } else { Rig::new };
+        let mut rig = create((blocks / 16 + 1) * stride, tuning);
         (rig.disk.cannot_punch, rig.rng) = (rng.u8(..8) == 0, rng);
         let (closed, carried, rotten) = Default::default();
         let mut owner = Owner::new(rig, blocks, stride);
@@ -200,8 +202,10 @@ impl World {
     fn crash(&mut self) {
         let Owner { rig, model, .. } = &mut self.owner;
         let loses_power = rig.rng.u8(..4) > 0;
-        let is_struck =
-            rig.store.format() == crate::FORMAT && !self.may_lack_echoes && rig.rng.bool();
+        let is_struck = rig.store.format() == crate::FORMAT
+            && !self.strikable.is_empty()
+            && !self.may_lack_echoes
+            && rig.rng.bool();
         rig.kill(loses_power);
         let commits = &rig.store.commits;
         while let Some(vouched) =
@@ -404,7 +408,11 @@ fn breaking_any_rule_of_the_paged_store_fails_the_model() {
         ] {
             scope.spawn(move || notice(rule, 0));
         }
-        for rule in [VisitOnlyWhatIsSettled, EnterAgainWhatIsOvertaken, ForfeitAfterRefusedSync] {
+        // In format 8 that takes some 800 seeds, and `a_visit_to_what_is_not_settled_is_noticed` shows it at once.
+        let unsettled = (!has_twins()).then_some(VisitOnlyWhatIsSettled);
+        for rule in
+            unsettled.into_iter().chain([EnterAgainWhatIsOvertaken, ForfeitAfterRefusedSync])
+        {
             scope.spawn(move || notice(rule, DEPOSIT_SEEDS));
         }
     });

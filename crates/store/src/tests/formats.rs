@@ -48,7 +48,7 @@ fn pack(disk: &Chaos) -> Vec<u8> {
 
 /// Each kind of change, in the map, in the dump, in the journal and in the log.
 fn play(format: u32) -> Rig {
-    let mut rig = Rig::new(40, Tuning::tiny());
+    let mut rig = Rig::of_format_7(40, Tuning::tiny());
     rig.store.allow_format(format);
     let (first, short) =
         (VersionId(0), |value: u8| Bytes::from([vec![value], vec![0; BLOCK_BYTES - 1]].concat()));

@@ -6,6 +6,7 @@ mod damage;
 mod disk;
 mod faults;
 mod floods;
+mod format_7;
 mod formats;
 mod model;
 mod no_room;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::disk::written_by;
+use super::format_7::has_twins;
 use super::rig::{Rig, data, value_in};
 use crate::disk::{File, Op};
 use crate::{Mark, Record, Room, Tuning};
@@ -29,6 +30,15 @@ fn turn(rig: &mut Rig, mut is_refused: impl FnMut(&Op) -> Option<bool>) {
             rig.refused_percent = if is_refused { 100 } else { 0 };
             rig.complete(index);
         }
+    }
+}
+
+/// Plays with the files of the journal and of the next dump, and then with their twins.
+fn with_either_copy(play: fn(Rig, [File; 2])) {
+    for is_twin in [false, true].into_iter().filter(|&it| !it || has_twins()) {
+        let rig = Rig::new(BLOCKS, Tuning::tiny());
+        let files = rig.checkpoint_files().map(|it| if is_twin { it.twin().unwrap() } else { it });
+        play(rig, files);
     }
 }
 
@@ -79,71 +89,82 @@ fn whichever_operation_finds_no_room_the_store_goes_on_and_loses_nothing() {
     let files = [File::Blocks, File::Log, File::Map, File::CheckpointA, File::CheckpointB];
     for (kind, count) in [("durable write", 2), ("reservation", 3), ("write", 5), ("sync", 5)] {
         for &file in &files[..count] {
-            assert!(seen.contains(&(kind, file)), "no {kind} of {file:?} was refused: {seen:?}");
+            let twin = file.twin().or((kind == "durable write").then_some(File::LogTwin));
+            for file in twin.filter(|_| has_twins()).into_iter().chain([file]) {
+                assert!(
+                    seen.contains(&(kind, file)),
+                    "no {kind} of {file:?} was refused: {seen:?}"
+                );
+            }
         }
     }
 }
 
 #[test]
 fn a_dump_whose_sync_finds_no_room_is_not_made_again_at_once() {
-    let (mut rig, mut refusals) = (Rig::new(BLOCKS, Tuning::tiny()), 0);
-    for value in 1..=3000 {
-        write_if_there_is_room(&mut rig, value);
-        turn(&mut rig, |op| {
-            let is_refused = matches!(op, Op::Sync { file: File::CheckpointA | File::CheckpointB });
-            refusals += u32::from(is_refused);
-            Some(is_refused)
-        });
-    }
-    // In these three seconds: the journal four times a second, and a dump once.
-    assert_eq!(refusals, 3 * (4 + 1));
+    with_either_copy(|mut rig, files| {
+        let mut refusals = 0;
+        for value in 1..=3000 {
+            write_if_there_is_room(&mut rig, value);
+            turn(&mut rig, |op| {
+                let is_refused = matches!(op, Op::Sync { file } if files.contains(file));
+                refusals += u32::from(is_refused);
+                Some(is_refused)
+            });
+        }
+        // In these three seconds: the journal four times a second, and a dump once.
+        assert_eq!(refusals, 3 * (4 + 1));
+    });
 }
 
 #[test]
 fn writes_wait_for_the_dump_that_replaces_a_full_journal_and_then_go_on() {
-    let (mut rig, mut last_write, mut refusals) = (Rig::new(BLOCKS, Tuning::tiny()), 0, 0);
-    for millis in 1..=3000 {
-        match write_if_there_is_room(&mut rig, millis) {
-            Room::Yes => last_write = millis,
-            room => assert!(
-                room == Room::Later && millis < last_write.max(2000) + 300,
-                "at {millis} ms"
-            ),
-        }
-        let is_first_journal = rig.store.totals().dumps == 0;
-        turn(&mut rig, |op| match op {
-            Op::Write { file: File::CheckpointB, .. } if millis < 2000 => None,
-            Op::Write { file: File::CheckpointA, .. } if is_first_journal => {
-                refusals += 1;
-                Some(true)
+    with_either_copy(|mut rig, [journal, dump]| {
+        let (mut last_write, mut refusals) = (0, 0);
+        for millis in 1..=3000 {
+            match write_if_there_is_room(&mut rig, millis) {
+                Room::Yes => last_write = millis,
+                room => assert!(
+                    room == Room::Later && millis < last_write.max(2000) + 300,
+                    "at {millis} ms"
+                ),
             }
-            _ => Some(false),
-        });
-    }
-    assert!(refusals > 0 && rig.store.totals().dumps > 0);
+            let is_first_journal = rig.store.totals().dumps == 0;
+            turn(&mut rig, |op| match *op {
+                Op::Write { file, .. } if file == dump && millis < 2000 => None,
+                Op::Write { file, .. } if file == journal && is_first_journal => {
+                    refusals += 1;
+                    Some(true)
+                }
+                _ => Some(false),
+            });
+        }
+        assert!(refusals > 0 && rig.store.totals().dumps > 0);
+    });
 }
 
 /// A small append may fit where a dump does not, and a large dump outlasts the journal's pause.
 #[test]
 fn a_slow_dump_that_finds_no_room_pauses_though_the_journal_finds_some() {
-    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
-    let (mut last_refusal, mut pauses) = (None, Vec::new());
-    for millis in 1..=10_000 {
-        write_if_there_is_room(&mut rig, millis);
-        // The journal stays in the first file, since no dump succeeds.
-        turn(&mut rig, |op| match op {
-            Op::Write { file: File::CheckpointB, .. } => {
-                pauses.extend(last_refusal.take().map(|refused| millis - refused));
-                (millis % 300 == 0).then_some(false)
-            }
-            Op::Sync { file: File::CheckpointB } => {
-                last_refusal = Some(millis);
-                Some(true)
-            }
-            _ => Some(false),
-        });
-    }
-    assert!(pauses.len() > 2 && pauses.iter().all(|&it| it >= 1000), "{pauses:?}");
+    with_either_copy(|mut rig, [_, dump]| {
+        let (mut last_refusal, mut pauses) = (None, Vec::new());
+        for millis in 1..=10_000 {
+            write_if_there_is_room(&mut rig, millis);
+            // The journal stays in the first file, since no dump succeeds.
+            turn(&mut rig, |op| match *op {
+                Op::Write { file, .. } if file == dump => {
+                    pauses.extend(last_refusal.take().map(|refused| millis - refused));
+                    (millis % 300 == 0).then_some(false)
+                }
+                Op::Sync { file } if file == dump => {
+                    last_refusal = Some(millis);
+                    Some(true)
+                }
+                _ => Some(false),
+            });
+        }
+        assert!(pauses.len() > 2 && pauses.iter().all(|&it| it >= 1000), "{pauses:?}");
+    });
 }
 
 #[test]

@@ -10,7 +10,10 @@ use crate::{BlockSet, CHUNK_BLOCKS, Record, Set, SetOp, Tuning, VersionId};
 const BLOCKS: u32 = 8 * CHUNK_BLOCKS;
 
 fn with_a_copy(tuning: Tuning, marks: &BlockSet) -> (Rig, VersionId) {
-    let mut rig = Rig::new(BLOCKS, tuning);
+    add_a_copy(Rig::new(BLOCKS, tuning), marks)
+}
+
+fn add_a_copy(mut rig: Rig, marks: &BlockSet) -> (Rig, VersionId) {
     let copy = rig.store.branch(rig.store.contents().volume());
     let mut left = marks.clone();
     while !left.is_empty() {
@@ -119,7 +122,7 @@ fn reads_that_fail_or_lie_for_a_moment_only_delay_parked_marks() {
 #[test]
 fn parked_marks_outlast_a_bad_stretch_of_the_map_and_then_one_of_its_twin() {
     for is_parked_first in [false, true] {
-        let (mut rig, copy) = with_a_copy(Tuning::tiny(), &few_marks());
+        let (mut rig, copy) = add_a_copy(Rig::of_format_7(BLOCKS, Tuning::tiny()), &few_marks());
         is_parked_first.then(|| park(&mut rig, copy));
         rig.convert();
         park(&mut rig, copy);

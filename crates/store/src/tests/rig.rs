@@ -6,7 +6,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 
 use super::disk::{Chaos, written_by};
+use super::format_7::has_twins;
 use crate::disk::{DiskError, File, Op, OpId};
+use crate::entry::Address;
 use crate::{
     BLOCK_BYTES, Block, Contents, Map, Mark, NoteKey, Place, ReadId, Recovered, Room, Store,
     Tuning, VersionId, offset_of,
@@ -47,7 +49,18 @@ pub(super) struct Rig {
 }
 
 impl Rig {
+    /// A store that has just started, in the format that is under test.
     pub(super) fn new(volume_blocks: u32, tuning: Tuning) -> Rig {
+        let mut rig = Rig::of_format_7(volume_blocks, tuning);
+        if !has_twins() {
+            return rig;
+        }
+        rig.convert();
+        rig.kill(false);
+        Rig::open(rig.disk, rig.tuning)
+    }
+
+    pub(super) fn of_format_7(volume_blocks: u32, tuning: Tuning) -> Rig {
         let mut disk = Chaos::default();
         crate::create(
             &mut disk,
@@ -68,6 +81,25 @@ impl Rig {
     pub(super) fn with(disk: Chaos, store: Store, tuning: Tuning) -> Rig {
         let (now, rng, outstanding) = (Duration::ZERO, Rng::with_seed(0), Vec::new());
         Rig { disk, store, tuning, now, rng, outstanding, refused_percent: 0, finished: Vec::new() }
+    }
+
+    /// These blocks of metadata, with their twins and their echoes.
+    pub(super) fn all_copies(&self, blocks: impl IntoIterator<Item = Address>) -> Vec<Address> {
+        let mut all = Vec::from_iter(blocks);
+        for Address { file, block } in all.clone().into_iter().filter(|_| has_twins()) {
+            all.extend(file.twin().map(|file| Address { file, block }));
+            let held = self.disk.image(file).blocks.get(&block).filter(|it| !crate::is_zero(it));
+            let ring = self.disk.image(File::LogTwin).blocks.iter();
+            let echoes = ring.filter(|it| file == File::Log && Some(it.1) == held);
+            all.extend(echoes.map(|(&block, _)| Address { file: File::LogTwin, block }));
+        }
+        all
+    }
+
+    /// The file of the checkpoint that is in use, and the one that the next dump goes to.
+    pub(super) fn checkpoint_files(&self) -> [File; 2] {
+        let current = self.store.checkpoints.superblock.checkpoint.file();
+        [current, if current == File::CheckpointA { File::CheckpointB } else { File::CheckpointA }]
     }
 
     pub(super) fn poll(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::format_7::has_twins;
 use super::rig::{Rig, data};
 use crate::disk::{Disk, File, Op};
 use crate::{Mark, Record, Room, Tuning, offset_of};
@@ -25,14 +26,11 @@ fn fill_the_disk(rig: &mut Rig) -> u32 {
 
 #[test]
 fn a_full_disk_empties_its_log_and_takes_writes_again_after_a_trim() {
-    for (cannot_punch, has_twins) in [(false, false), (true, false), (false, true), (true, true)] {
+    for cannot_punch in [false, true] {
         let mut rig = Rig::new(1000, Tuning::tiny());
-        if has_twins {
-            rig.convert();
-        }
         rig.disk.cannot_punch = cannot_punch;
         rig.store.disk_has_room_for(offset_of(600));
-        let (blocks, least) = (fill_the_disk(&mut rig), if has_twins { 250 } else { 300 });
+        let (blocks, least) = (fill_the_disk(&mut rig), if has_twins() { 250 } else { 300 });
         assert!(
             blocks > least && rig.store.is_short_of_space() && rig.store.lacks_room_for(1),
             "{blocks}"

@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::disk::Chaos;
+use super::format_7::has_twins;
 use super::rig::{Rig, data, value_in};
 use crate::disk::{Disk, File, Op};
-use crate::entry::{Address, Source};
+use crate::entry::{Address, Source, TWIN_SUPERBLOCK};
 use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
 use crate::opening::read_superblock;
 use crate::{Mark, OpenError, Set, Tuning, VersionId, offset_of, recover};
@@ -51,6 +52,10 @@ fn either_superblock_is_enough_and_a_start_mends_the_other_first() {
         overwrite(&mut disk, File::Blocks, 1 - copy, vec![data(1)]);
         assert_eq!(Rig::open(disk.clone(), Tuning::tiny()).read(0..1), [(0, Some(60))]);
         overwrite(&mut disk, File::Blocks, copy, vec![data(1)]);
+        if has_twins() {
+            assert_eq!(Rig::open(disk.clone(), Tuning::tiny()).read(0..1), [(0, Some(60))]);
+            overwrite(&mut disk, TWIN_SUPERBLOCK.file, TWIN_SUPERBLOCK.block, vec![data(1)]);
+        }
         assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("superblock"))));
     }
 }
@@ -66,6 +71,10 @@ fn a_checkpoint_that_has_lost_any_whole_frame_is_refused() {
     for (&block, _) in frames {
         let mut disk = whole.clone();
         overwrite(&mut disk, checkpoint.file(), block, vec![data(1), data(2)]);
+        if let Some(twin) = checkpoint.file().twin().filter(|_| has_twins()) {
+            assert_eq!(Rig::open(disk.clone(), Tuning::tiny()).read(0..1), [(0, Some(60))]);
+            overwrite(&mut disk, twin, block, vec![data(1), data(2)]);
+        }
         assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("checkpoint"))));
     }
 }
@@ -121,10 +130,11 @@ fn carried_commits_are_put_back_through_a_power_loss_at_every_step() {
     }
 }
 
+/// And the echoes of those blocks.
 fn spoil_log(rig: &Rig, positions: std::ops::Range<u64>) -> Chaos {
     let mut disk = rig.disk.clone();
-    for (position, value) in positions.zip(90..) {
-        let Address { file, block } = rig.store.contents.recent.zones.address(position).unwrap();
+    let blocks = positions.map(|it| rig.store.contents.recent.zones.address(it).unwrap());
+    for (Address { file, block }, value) in rig.all_copies(blocks).into_iter().zip(90..) {
         overwrite(&mut disk, file, block, vec![data(value)]);
     }
     disk
@@ -192,7 +202,9 @@ fn a_lost_page_that_spans_a_sparse_volume_is_gone_through_in_small_slices() {
     let mut rig = Rig::new(LAST + 1, Tuning::tiny());
     rig.write([(0, 1), (LAST, 2)]);
     rig.sweep_all();
-    rig.disk.files[File::Map as usize].visible.blocks.clear();
+    for file in [File::Map, File::MapTwin] {
+        rig.disk.files[file as usize].visible.blocks.clear();
+    }
     let (found, before) = (recover(&mut rig.disk).unwrap(), crate::lookups());
     assert!(matches!(found.start(&mut rig.disk, Tuning::tiny()), Err(OpenError::Damaged("map"))));
     assert!(crate::lookups() - before < u64::from(LAST / 4));

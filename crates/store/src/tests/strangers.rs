@@ -77,7 +77,7 @@ fn a_twin_that_is_cut_short_is_reserved_and_filled_again() {
 /// U51. This file system hands out its sectors in order, as ext4 and XFS do while they can.
 #[test]
 fn a_block_and_its_twin_lie_a_stretch_apart_as_the_files_grow() {
-    let mut rig = Rig::new(20_000, Tuning::default());
+    let mut rig = Rig::of_format_7(20_000, Tuning::default());
     rig.convert();
     let first = rig.disk.image(File::CheckpointA).length;
     (0..100).for_each(|it| rig.write((200 * it..200 * it + 200).map(|block| (block, 1))));

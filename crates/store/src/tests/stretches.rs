@@ -20,7 +20,7 @@ fn stretch(first: u32) -> Range<u32> {
 
 /// Block `n` had the value `n + 1`, and has `n + NEW`. Most are swept, some only journaled, and some only logged.
 pub(super) fn lived_in(tuning: Tuning, format: u32) -> Rig {
-    let mut rig = Rig::new(BLOCKS, tuning);
+    let mut rig = Rig::of_format_7(BLOCKS, tuning);
     rig.write((0..20).map(|block| (block, block + 1)));
     (20..BLOCKS).for_each(|block| rig.write([(block, block + 1)]));
     (0..40).for_each(|block| rig.write([(block, block + NEW)]));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::disk::written_by;
+use super::format_7::has_twins;
 use super::rig::{Rig, data};
 use crate::disk::{File, Op};
 use crate::rules::{BROKEN, Rule};
@@ -133,8 +134,13 @@ fn a_write_with_a_cold_map_is_one_durable_write() {
     assert_eq!(rig.store.room(1), Room::Yes);
     rig.store.write(rig.store.contents().volume(), 7, data(2), Mark::Alone);
     rig.poll();
-    assert!(matches!(rig.outstanding[..], [(_, Op::WriteDurably { file: File::Log, .. }, _)]));
-    rig.complete(0);
+    // In format 8 its echo goes beside it.
+    let logs = &File::LOGS[..1 + usize::from(has_twins())];
+    assert_eq!(rig.outstanding.len(), logs.len());
+    for log in logs {
+        let is_it = |op: &Op| matches!(op, Op::WriteDurably { file, .. } if file == log);
+        rig.complete(rig.outstanding.iter().position(|it| is_it(&it.1)).unwrap());
+    }
     assert_eq!(rig.store.durable(), rig.store.ticket());
 }
 
@@ -245,13 +251,7 @@ fn a_fetch_goes_through_the_log_while_the_sweep_settles_none_of_its_deposits() {
 /// Settling leaves the slot to the volume alone, whose newer data could then be put there.
 #[test]
 fn a_crash_finds_the_block_that_a_deposit_was_displacing() {
-    crash_as_a_deposit_settles(filled(Tuning::tiny()));
     let mut rig = filled(Tuning::tiny());
-    rig.convert();
-    crash_as_a_deposit_settles(rig);
-}
-
-fn crash_as_a_deposit_settles(mut rig: Rig) {
     let replica = rig.store.branch(rig.store.contents().volume());
     let (set, blocks) = (crate::Set::Missing(replica), (0..1).into());
     rig.store.log(Record::Edit { set, op: crate::SetOp::Union, blocks });
