@@ -37,6 +37,8 @@ The record's profiles had the defaults, `trailing_memo` on both nodes, that sett
   the record whether the block was empty on the trim's node, and each was. It cannot tell zeros with `NO_HOLE` from a hole.
 - The recorder began `NAME@now` at 1 MiB, which is now refused (O31). So the first two runs checked no such backup.
 - In the second run, one write failed with no fault of a disk. That was the stated limit of a TCP client on a flapping link.
+- Not traced: one of that run's 51 stops ended after 7 s with "gave up on a clean stop". It had TCP clients, and snapshots and growths were
+  being asked for meanwhile. Nothing was lost. It was not tried on 0.3.0.
 
 ## The memo
 
