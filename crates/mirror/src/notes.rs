@@ -48,6 +48,8 @@ pub(super) const VOUCHER: NoteKey = NoteKey(0, 77);
 pub(super) const OWN_SAVES: NoteKey = NoteKey(0, 76);
 /// Not empty from when the memo is late until it has caught up.
 pub(super) const OUTAGE: NoteKey = NoteKey(0, 75);
+/// The same of the peer's memo, by its last pulse. It outlasts the peer's data disk.
+pub(super) const PEERS_OUTAGE: NoteKey = NoteKey(0, 73);
 /// See `blackout.rs`.
 pub(super) const BLACKOUT: NoteKey = NoteKey(0, 74);
 pub(super) const SPARES: NoteKey = NoteKey(0, 78);

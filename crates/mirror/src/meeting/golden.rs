@@ -79,6 +79,7 @@ fn hello() -> Hello {
             trails: vec![trail()],
             unsent_since: Some(generation(50).id),
             questions: vec![(write_number(52), [1, 2, 3, 4])],
+            peers_memo_was_out: None,
         },
     }
 }

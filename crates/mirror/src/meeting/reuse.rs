@@ -18,6 +18,9 @@ pub(super) struct ReusePart {
     /// Writes that its memo names and its volume lacks, with their digests.
     #[n(2)]
     pub(super) questions: Vec<Question>,
+    /// The receiver's last pulse said that its memo's disk was out.
+    #[n(3)]
+    pub(super) peers_memo_was_out: Option<bool>,
 }
 
 impl ReusePart {
@@ -26,6 +29,7 @@ impl ReusePart {
             trails: versions.trails_to_tell().iter().map(Into::into).collect(),
             unsent_since: versions.unsent_since(),
             questions: versions.questions(),
+            peers_memo_was_out: versions.peers_memo_was_out().then_some(true),
         }
     }
 

@@ -7,17 +7,18 @@
 //!
 //! The memo keeps a digest with its watermark and with the peer's, so that the same holds for writes that have gone with a disk.
 //! A lone write that a memo names is missed, unless the disk that has its number *vouches* for it, by a
-//! trail or a pin. A mirrored one that its own disk cannot judge is a possible loss.
+//! trail or a pin. A mirrored one that its own disk cannot judge is a possible loss. So is a lone one, if the
+//! disk that cannot judge it knows that the memo's disk was out: nothing was pinned for such a memo.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinvol_history::{GenerationId, Tip, WriteNumber};
 use twinvol_memo::{Digest, Unsent};
-use twinvol_store::{Set, SetOp};
+use twinvol_store::{Record, Set, SetOp};
 
 use crate::log::blocks_of;
 use crate::log::{MAX_TRAILS, Trail};
-use crate::notes::{self, TAKEN_BACK};
+use crate::notes::{self, OUTAGE, PEERS_OUTAGE, TAKEN_BACK};
 use crate::versions::state::Versions;
 use crate::versions::writing::Author;
 
@@ -38,8 +39,10 @@ pub(crate) struct Evidence {
     pub(crate) trails: Vec<Trail>,
     /// Its disk has sent no write of its own lone generations from this one on.
     pub(crate) unsent_since: Option<GenerationId>,
-    /// The writes that it was asked about, and has others under the numbers of.
+    /// The writes that it was asked about, and has the numbers of, but does not vouch for.
     pub(crate) disowns: Vec<WriteNumber>,
+    /// That of the asker's memo, whose disk may have kept any save.
+    pub(crate) knows_of_outage: bool,
 }
 
 impl Evidence {
@@ -48,9 +51,17 @@ impl Evidence {
     }
 
     /// Whether it has that very write under its number. `None` if nothing says so, nor speaks against it.
+    /// One that it [cannot judge](Self::cannot_judge) passes, and the caller reports a possible loss.
     fn agrees(&self, it: &Unsent) -> Option<bool> {
         let is_disowned = self.disowns.contains(&it.write);
-        is_on(it, self.trail(it.write.generation)).or(is_disowned.then_some(false))
+        is_on(it, self.trail(it.write.generation)).or(is_disowned.then_some(self.knows_of_outage))
+    }
+
+    /// It has no digest of that write, and need not have a pin.
+    fn cannot_judge(&self, it: &Unsent) -> bool {
+        self.knows_of_outage
+            && self.disowns.contains(&it.write)
+            && is_on(it, self.trail(it.write.generation)).is_none()
     }
 }
 
@@ -95,6 +106,29 @@ impl Versions {
         let lacked =
             heard.iter().chain(unsent).filter(|it| !self.history.has(self.tip(), it.write));
         lacked.filter_map(|it| Some((it.write, it.digest?))).take(MAX_QUESTIONS).collect()
+    }
+
+    /// For the pulse.
+    pub(crate) fn memo_is_out(&self) -> bool {
+        self.durability().memo_is_late() || !self.contents().note(OUTAGE).is_empty()
+    }
+
+    pub(crate) fn peers_memo_was_out(&self) -> bool {
+        !self.contents().note(PEERS_OUTAGE).is_empty()
+    }
+
+    /// It needs no commit of its own, since it goes with the next write that is fetched.
+    pub(crate) fn note_peers_outage(&mut self, is_out: bool) {
+        if is_out != self.peers_memo_was_out() {
+            let bytes = if is_out { notes::encode(&true) } else { Default::default() };
+            self.log.append(Record::Note { key: PEERS_OUTAGE, bytes });
+        }
+    }
+
+    fn doubt_unjudged(&mut self, named: &[Unsent], peer: &Evidence) {
+        for it in named.iter().filter(|it| peer.cannot_judge(it)) {
+            it.digest.into_iter().for_each(|digest| self.memo_mut().may_miss(it.write, digest));
+        }
     }
 
     /// The answer to the peer's.
@@ -164,6 +198,7 @@ impl Versions {
                 self.take_trail(trail.clone());
             }
         }
+        self.doubt_unjudged(&Vec::from(self.memo().heard()), peer);
         self.memo_mut().check_heard(&peer.tip, |it| peer.agrees(it));
         self.hear_of_digests(peer.trails.iter().filter(|it| peer.tip.count_of(it.generation) > 0));
     }
@@ -204,6 +239,7 @@ impl Versions {
             tip: self.tip().clone(),
             has: self.all_writes(),
             disowns: Vec::new(),
+            knows_of_outage: self.peers_memo_was_out(),
             misses: self.memo().missed_writes(),
             trails: self.log.trails().newest_first().cloned().collect(),
             unsent_since: self.unsent_since(),
@@ -471,6 +507,7 @@ impl Versions {
         });
         let (found, missed): (Vec<_>, Vec<_>) = (unsent.into_iter())
             .partition(|it| peer.agrees(it).unwrap_or(it.is_sent() || it.write.count == 1));
+        self.doubt_unjudged(&found, peer);
         self.pin_before_fetching(&found);
         self.memo_mut().settle_unsent(&found, &missed);
         !missed.is_empty()

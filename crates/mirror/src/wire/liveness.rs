@@ -62,6 +62,9 @@ pub(crate) struct Pulse {
     /// The sender is a guest, and notices any longer pause of its own. See `liveness::roll_call`.
     #[n(17)]
     pub(crate) pause_limit_micros: Option<u64>,
+    /// The sender's memo is late, and may come to name a write that no disk has a digest of.
+    #[n(18)]
+    pub(crate) memo_is_out: Option<bool>,
 }
 
 /// It is answered at once, with a heartbeat.

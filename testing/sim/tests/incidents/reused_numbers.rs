@@ -980,21 +980,109 @@ fn a_memo_that_keeps_any_save_of_its_outage_beside_a_new_disk_is_at_most_a_possi
     }
 }
 
-/// What is left of K29: the disk that knew of the outage has gone too.
+/// K29. The disk that knew of the outage has gone too, so only the peer can say that no pin was due.
 #[test]
-#[should_panic(expected = "left: [[Loss")]
 fn a_memo_that_was_long_out_is_no_certain_loss_if_the_data_disk_dies_with_the_power() {
-    let mut pair = filled_pair(5);
-    pair.separate();
-    (1..4).for_each(|block| _ = pair.write(B, block));
+    let meanwhile: [fn(&mut Pair); 4] = [
+        |_| {},
+        |pair| pair.power_cycle(A),
+        |pair| restart_beside_hung_memo(pair, B),
+        |pair| pair.separate(),
+    ];
+    for (meanwhile, stays_out) in meanwhile.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut pair = filled_pair(5);
+        pair.allow_possible_loss();
+        pair.separate();
+        let sales = Vec::from_iter((1..4).map(|block| (block, pair.write(B, block))));
+        pair.hang_memo(B, true);
+        sell_on(&mut pair, 4200);
+        ends_level_without_a_loss(&mut pair);
+        meanwhile(&mut pair);
+        ends_level_without_a_loss(&mut pair);
+        pair.set_memo_goes_too(false);
+        for _ in 0..2 {
+            pair.lose_power(B);
+            pair.empty_disk(B);
+            pair.hang_memo(B, false);
+            pair.start(B);
+            pair.hang_memo(B, stays_out);
+            ends_level_without_a_loss(&mut pair);
+            assert!(Side::BOTH.iter().all(|&it| !pair.status(it).possible_losses.is_empty()));
+            sales.iter().for_each(|&(block, sale)| assert_eq!(pair.read(B, block), sale));
+        }
+    }
+}
+
+/// K29. The link is up, and the sales reach the peer's replica as they are made.
+#[test]
+fn a_memo_that_was_long_out_in_a_divergence_is_no_certain_loss() {
+    let mut setup = Setup::new(5, Layout::dense(32));
+    // Or the peer would still have the pin that it made for its own memo.
+    setup.config.pins_in_list = 64;
+    let mut pair = crate::filled_with(setup);
+    pair.allow_possible_loss();
+    pair.split_writing(B, &[1, 2], &[3]);
+    pair.heal_until(State::Diverged);
+    pair.run_for(millis(3000));
+    (4..8).for_each(|block| _ = pair.write(B, block));
     pair.hang_memo(B, true);
     sell_on(&mut pair, 4200);
-    ends_level_without_a_loss(&mut pair);
+    pair.run_for(millis(3000));
     pair.set_memo_goes_too(false);
     pair.lose_power(B);
     pair.empty_disk(B);
     pair.start(B);
+    pair.run_for(millis(5000));
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []]);
+    assert!(!pair.status(B).possible_losses.is_empty());
+}
+
+/// `A` has fetched `more` sales of the first life while `B`'s memo was out. The second life's go with their disk.
+fn second_life_after_an_outage(more: u32, catches_up: bool) -> Pair {
+    let mut pair = filled_pair(5);
+    pair.allow_possible_loss();
+    pair.separate();
+    pair.kill(B);
+    let snapshot = pair.back_up(B);
+    pair.start_in_generation(B, 7);
+    (1..5).for_each(|block| _ = pair.write(B, block));
+    pair.hang_memo(B, true);
+    sell_on(&mut pair, more);
     ends_level_without_a_loss(&mut pair);
+    if catches_up {
+        pair.hang_memo(B, false);
+        pair.write(B, 5);
+        pair.run_for(millis(3000));
+    }
+    pair.separate();
+    pair.hang_memo(B, false);
+    pair.restore(&snapshot);
+    pair.start_in_generation(B, 7);
+    (9..12).for_each(|block| _ = pair.write(B, block));
+    pair.run_for(millis(1500));
+    pair.set_memo_goes_too(false);
+    pair.empty_disk(B);
+    pair.start(B);
+    pair
+}
+
+/// K29.
+#[test]
+fn an_outage_of_the_memo_excuses_no_digest_that_differs_and_nothing_once_it_is_over() {
+    reports_a_loss(&mut second_life_after_an_outage(100, false));
+    reports_a_loss(&mut second_life_after_an_outage(4200, true));
+}
+
+/// K29. Both nodes hold what they would if that memo's disk had kept an early save of the first life.
+/// This is a limit: the sales are lost, and the oracle takes only a certain report for that.
+#[test]
+#[should_panic(expected = "disk has the acknowledged w")]
+fn a_second_life_that_looks_like_an_outage_of_the_memo_is_a_possible_loss() {
+    let mut pair = second_life_after_an_outage(4200, false);
+    pair.heal_link();
+    pair.until(|world| world.node(B).is_some_and(|it| !it.status().possible_losses.is_empty()));
+    ends_level_without_a_loss(&mut pair);
+    pair.heal_and_settle();
 }
 
 /// `is_aimed`: its disk keeps a save that is neither among the first of the outage nor the last.
