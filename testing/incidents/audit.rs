@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use twinvol_rig::{Node, Pair, Process, Side, run, wait_until};
+use twinvol_rig::{Node, PATIENCE, Pair, Process, Side, run, wait_until};
 
 use crate::support::*;
 
@@ -376,6 +376,68 @@ fn with_nowhere_to_log_each_decision_outlasts_the_daemon_or_is_refused() {
     let audit = settled(&pair.a);
     assert_eq!(all(&audit, "setting").len(), settings);
     assert!((releases..=releases + 1).contains(&all(&audit, "evict").len()));
+}
+
+const NO_ROOM: &str = "the audit log cannot be written, and too much";
+
+/// Takes `a`'s log and data disk, and changes settings until the memo is full.
+fn fill_the_memo(pair: &Servers) {
+    settled(&pair.a);
+    fs::rename(log_file(&pair.a), pair.a.settings.dir.join("aside")).unwrap();
+    fs::create_dir(log_file(&pair.a)).unwrap();
+    pair.fail_disk(Side::A);
+    let set = |mib: &usize| pair.a.run("set", &[&format!("reserve={mib}MiB")]).succeeded();
+    assert!((1..200).take_while(set).count() >= 30);
+    assert_mentions(&pair.a.run("set", &["reserve=999MiB"]).refused(), NO_ROOM);
+}
+
+/// Only `a`'s memo outlasts it. Returns the log.
+fn restart_with_the_memo_alone(pair: &Servers) -> Value {
+    pair.a.kill();
+    pair.fit_new_disk(Side::A);
+    fs::remove_dir(log_file(&pair.a)).unwrap();
+    fs::rename(pair.a.settings.dir.join("aside"), log_file(&pair.a)).unwrap();
+    pair.a.start();
+    settled(&pair.a)
+}
+
+/// K33. A revocation must not wait, so it is not refused. Only who asked for it is lost.
+#[test]
+fn a_change_of_keys_that_nothing_could_record_is_logged_at_the_next_start() {
+    let pair = Servers::start(depot());
+    let key = depot().init().b.run("key", &[]).ok();
+    fill_the_memo(&pair);
+    pair.a.run("trust", &[key.trim()]).ok();
+    restart_with_the_memo_alone(&pair);
+    wait_until("the change is logged", || {
+        all(&settled(&pair.a), "setting").iter().any(|it| it["key"] == "trusted_keys")
+    });
+}
+
+/// K33.
+#[test]
+fn with_nowhere_to_log_each_order_to_the_service_outlasts_the_daemon_or_is_refused() {
+    let pair = Servers::start(depot().config("access = 'exclusive'"));
+    let runner = crate::takeover::StandIn::on(&pair.a, 600);
+    pair.a.wait_until("it serves", PATIENCE, |it| it["service"]["state"] == "serving");
+    fill_the_memo(&pair);
+    let order = |verb: &str| {
+        run(pair.a.command(BINARY).args(["service", verb, text(&pair.a.settings.dir)]))
+    };
+    order("stop").ok();
+    let release = |_: &u8| {
+        let mut holder = pair.a.client();
+        Record::default().try_write(&mut holder, 0..1).unwrap();
+        ["--release", "--unfence"].iter().all(|it| pair.a.run("hold", &[it, "--yes"]).succeeded())
+    };
+    assert!((0..100).take_while(release).count() < 100);
+    assert_mentions(&order("start").refused(), NO_ROOM);
+    assert!(pair.a.status()["findings"].to_string().contains("SERVICE_STOPPED"));
+
+    drop(runner);
+    let mut asked = all(&restart_with_the_memo_alone(&pair), "service");
+    asked.retain(|it| it["asker"].is_object());
+    assert_eq!(Vec::from_iter(asked.iter().map(|it| &it["step"])), ["stop"]);
 }
 
 #[test]

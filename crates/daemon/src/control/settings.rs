@@ -56,10 +56,16 @@ fn audit_changes(handle: &Handle, old: &Values, new: Values, asker: Option<&Aske
     if *old == new {
         return Ok(());
     }
-    for act in changes(old, &new, asker) {
+    let acts = changes(old, &new, asker);
+    let is_recorded = handle.call(|answer| Call::CanRecordSettings(acts.clone(), answer)).wait()?;
+    for act in acts {
         handle.tell(Call::AuditSetting(act.into()));
     }
     handle.call(Call::AwaitLog).wait()?;
+    // Keys are never refused. If these entries go with the daemon, the next start must find the change.
+    if !is_recorded {
+        return Ok(());
+    }
     let directory = handle.directory.clone();
     let _or_the_log_skips_the_repeats =
         handle.apart.spawn("keys", move || directory.set_audited_values(&new)).wait();
