@@ -112,3 +112,15 @@ fn a_store_starts_although_one_stretch_takes_commits_and_their_echoes() {
     rig.disk.unreadable.extend((end - 30..end).map(|it| zones.address(it).unwrap()));
     start_despite(rig.disk, (File::LogTwin, 0..200, Ruin::Errors), None, &rig.tuning);
 }
+
+/// Open: U53. A tool copies the files of a running store in the order of their names.
+#[test]
+#[should_panic = "the copy has lost a block"]
+fn a_copy_is_whole_although_writes_came_between_the_log_and_its_twin() {
+    let mut rig = at_rest();
+    let mut backup = rig.disk.clone();
+    (0..2).for_each(|block| rig.write([(block, 5)]));
+    copy(&[File::LogTwin, File::Map, File::MapTwin], &rig.disk, &mut backup);
+    let found = Rig::open(backup, Tuning::tiny()).read(0..BLOCKS);
+    assert!(found.iter().all(|it| it.1.is_some()), "the copy has lost a block");
+}
