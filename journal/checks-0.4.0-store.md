@@ -7,7 +7,8 @@ over a disk in memory that loses its cache with the power and has bad sectors. T
 
 - [U50](bugs/U50-a-restore-beside-later-twins-loses-blocks.md), fixed: a restore of six files beside later twins lost blocks or did not start. Stale and short twins are with it.
 - [U51](bugs/U51-a-block-lies-beside-its-twin.md), fixed: real file systems put a checkpoint's blocks right beside their twins.
-- [U52](bugs/U52-one-stretch-over-two-files.md), open: what is left of that.
+- [U52](bugs/U52-one-stretch-over-two-files.md), open: a stretch can run from the log into the ring.
+- [U53](bugs/U53-a-copy-of-a-running-store-has-holes.md), open: a copy of a running node can have unreadable blocks.
 
 ## Judged and left
 
@@ -23,7 +24,7 @@ A wrong guess: that the parity over the data misses a block of zeros. Such a wri
 
 ## What held
 
-No run read a wrong block. The first two items ran before the fixes, and the rest with them.
+No run read a wrong block. The first two items ran before the fixes, and the rest with those of U50 and U51.
 
 - **129 stretches of 1 MiB of the device,** on a lone node, as errors, zeros or rubbish. They were aimed at the log's last commit, both ends of each file and the superblocks, and often took two files.
   Most followed a power loss under load, and the rest struck a running node before one. Each start worked, and at most 256 blocks gave EIO.
@@ -33,8 +34,11 @@ No run read a wrong block. The first two items ran before the fixes, and the res
 - **The conversion with 0 to 45 MiB free,** beside a snapshot and with a power loss: it waited, said how much it wanted, and went on when it had that.
 - **Each small file of the node made unreadable,** after a power loss and after a stop. Only `twinvol.toml` and `key` stopped the start, which is K20.
 - **Two soaks of seven minutes:** 147 power losses, 55 kills, 22 stretches with `verify`, full disks and thin pools, reflinked backups, hung disks, errors and `attach`, new disks, merges and resolves.
+- **69 more stretches with `trailing_memo`,** on a lone node, where the memo does not trail.
+- **A conversion of 8 GiB** with a snapshot, under load and through four power losses. With all of `map` then zeroed, both versions were whole.
+- **Eleven times `attach`** after a failed write and a stretch; `grow`; and `export --salvage` with a stretch in the checkpoints, the map or the ring, which gave the same image.
 - **1,200 fresh schedules** of the simulator with stretches, a third with restores and a third with swarms.
 
 ## Not tried
 
-btrfs, `grow` and `export --salvage` on real daemons, `trailing_memo` on real daemons, a copy of a running node's files, and a conversion of more than 600 MiB.
+btrfs, a stretch beside a late memo, a stretch in a level pair whose memo trails, and a conversion of more than 8 GiB.

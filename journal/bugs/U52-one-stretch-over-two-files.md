@@ -13,7 +13,11 @@ From reading: a disk that is nearly full grows the map and the checkpoints by th
 
 ## What would fix it
 
-An unused MiB at each end of the ring would close the first case, for 2 MiB and a change of format. The rest takes asking the file system where each step lies, and giving back one that is too close. Neither was tried.
+An unused MiB at each end of the ring closes the first case on the test disk (`experiments/margins-around-the-ring.patch`). But a new node then takes 33.5 MiB, where 32 are promised,
+and a ring short enough for that would double the journal's writes.
+
+It needs no change of format, though. The conversion could reserve the ring between the two checkpoints' twins, so that its neighbours hold only second copies. That was not tried.
+The rest takes asking the file system where each step lies, and giving back one that is too close.
 
 ## Tests
 
