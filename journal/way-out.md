@@ -39,4 +39,16 @@ Stalls of 200 ms remain, about one a second. I guess that the congestion window 
 ## The debt during a trial
 
 With store format 8, two seeds of twelve stayed for 30 s beside a way out of 150 kB/s, with twelve sales at once. While a trial's ballast was on the link, each turn
-could lower the writes' debt but not raise it. So the debt fell by about 0.3 s for each second of a trial, where it rose by 0.5 s otherwise. It now stands still, and all twelve leave.
+could lower the writes' debt but not raise it. So the debt fell by about 0.3 s for each second of a trial, where it rose by 0.5 s otherwise.
+
+The same mistake helps elsewhere. With the short patience, a jittery round trip of 80 ms also runs up a debt, which its trials pay off. That link should not be left.
+
+| In a trial, the debt stands still | Narrow way out: left, of 12 seeds | Distant link: left, of 24 |
+|---|---|---|
+| Never | 10 | 1 |
+| Always | 12 | 10 |
+| While the way out crawls | Not run | 5 |
+| If it crawled as the trial began | 12 | 6 |
+| **If it has crawled for the whole of the debt** | 12 | 1 |
+
+This is one more exception in a judge that has too many, and that is [to be replaced](owners.md#the-plan).
