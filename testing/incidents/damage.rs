@@ -197,10 +197,26 @@ fn an_unreadable_sector_on_the_source_does_not_take_its_neighbours_with_it() {
 /// T230.
 #[test]
 fn attach_does_not_write_over_a_sale_whose_head_it_cannot_read() {
+    a_sale_outlasts_its_unreadable_head(|pair, disk| {
+        // Without a twin it is a store of format 7, in which nothing repeats the head.
+        fs::remove_file(disk.join("a").join("log-twin")).unwrap();
+        pair.a.run("attach", &[]).refused();
+        disk.polish();
+        pair.a.run("attach", &[]).ok();
+    });
+}
+
+#[test]
+fn attach_mends_a_sales_unreadable_head_from_its_echo() {
+    a_sale_outlasts_its_unreadable_head(|pair, _| drop(pair.a.run("attach", &[]).ok()));
+}
+
+fn a_sale_outlasts_its_unreadable_head(attach: impl FnOnce(&Pair, &ScratchedDisk)) {
     wait_for_turn();
     let disk = ScratchedDisk::new();
     let depot = depot().config(NO_SCRUB).config("disk_timeout = '60s'");
     let pair = with_data_in(depot, Side::A, &disk.join("a"));
+    wait_for_twins(&pair);
     pair.b.stop();
     let mut client = pair.a.client();
     (1..=3).for_each(|sale| client.write(0, &[sale; 4096]).unwrap());
@@ -209,9 +225,7 @@ fn attach_does_not_write_over_a_sale_whose_head_it_cannot_read() {
         pair.a.wait_for("failed");
     });
     disk.scratch_before(&[3; 4096]);
-    pair.a.run("attach", &[]).refused();
-    disk.polish();
-    pair.a.run("attach", &[]).ok();
+    attach(&pair, &disk);
     pair.b.start();
     pair.wait_for("connected");
     assert!(pair.a.client().read(0, 4096).unwrap() == [3; 4096]);
