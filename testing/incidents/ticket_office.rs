@@ -15,6 +15,7 @@ fn every_ticket_sold_on_either_side_of_a_cut_is_in_the_volume_or_the_copy() {
     // the station from a file system that was never unmounted.
     pair.link().cut();
     let during_on_a = office_a.sell(1000..1200);
+    pair.b.wait_until("no link", twinvol_rig::PATIENCE, |status| status["linked"] == false);
     let office_b = Office::open(&pair.b.uri());
     let during_on_b = office_b.sell(2000..2200);
 
