@@ -48,6 +48,22 @@ no sample under load passed 34. It missed two targets of size, on the worst node
 on average, at 30.0 and 31.1 us of CPU a write. Within 100 MiB: 77,600 and 75,300, at 27.1 and 27.8 us. Runs differed by 50%
 from one to the next, so this rules out a large cost, but not one of 3%.
 
+### The sweep passed for work
+
+`a_node_is_small_again_after_a_heavy_load_a_restart_and_a_resync` failed 4 runs of 11 on a loaded machine, at 34 to 38 MiB, and format 8 was suspected.
+Wrongly: 0.3.0 does the same. A node gave memory back only in a second without a sync. But some ten seconds after a load the sweep begins, and
+syncs in each second for over a minute. If the last reads ended after that, their buffers stayed. Now only what the store's owner asks for counts as work.
+
+| Anonymous MiB, after 100,000 scattered writes and then reads during the sweep | Each run |
+|---|---|
+| 0.3.0 | 21.0 |
+| Format 8 | 21.5, 21.8, 21.4 |
+| The sweep is no work | 15.3, 12.3, 13.3, 13.0, 12.3, 12.9 |
+| And the disk's threads give back their own | 11.6, 12.9, 11.8 |
+
+I guessed that those threads held the buffers, but the event loop allocates them. What they do hold was not traced.
+The test's margin stays thin, since the code of a debug build is another 17 MiB, and 18 in the quick profile.
+
 ## Reconnects
 
 **Problem.** Dials came at random every 100 to 250 ms, which I expected to spread 300 pairs over about 200 ms. The logs of a storm

@@ -1,6 +1,6 @@
 //! What a node costs once the excitement is over.
 
-use twinvol_rig::{Node, PATIENCE, Pair, within};
+use twinvol_rig::{Node, PATIENCE, Pair, wait_until, within};
 
 use crate::support::*;
 use crate::sweeping::{bytes_beside_bounded_data, with_short_logs};
@@ -56,6 +56,17 @@ fn a_node_is_small_again_after_a_heavy_load_a_restart_and_a_resync() {
     pair.b.kill();
     record.write(&pair.a, scattered(30_000));
     pair.b.start();
+    pair.assert_level(&record);
+    pair.nodes().into_iter().for_each(|node| assert_shrinks_to(node, IDLE_BYTES));
+}
+
+/// The sweep goes on for minutes after a load, and syncs in each second of them.
+#[test]
+fn a_node_gives_back_what_its_clients_needed_while_it_is_still_sweeping() {
+    let pair = depot().size_bytes(4 * TIB).start();
+    let record = Record::written(&pair.a, scattered(100_000));
+    let syncs = pair.a.count("disk_syncs_total");
+    wait_until("it sweeps", || pair.a.count("disk_syncs_total") > syncs + 300);
     pair.assert_level(&record);
     pair.nodes().into_iter().for_each(|node| assert_shrinks_to(node, IDLE_BYTES));
 }

@@ -104,7 +104,7 @@ pub(super) struct EventLoop {
     origin: Moment,
     next_tidy: Duration,
     next_link_look: Duration,
-    /// Syncs and reads so far, at the last tidy. If they are the same at the next, the node is idle.
+    /// [`Node::work_asked`] at the last tidy. If it is the same at the next, the node is idle.
     work_at_tidy: Option<u64>,
     resync_rate: ResyncRate,
     filling: Filling,
@@ -437,9 +437,10 @@ impl EventLoop {
         self.filling.sample(now, status.used_bytes);
         self.tend_lifeline(status.used_bytes);
         self.scrub.note(now, status.scrub);
-        let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
+        let work = self.node.work_asked();
         // The first time, the start's buffers go back, whatever has been done since.
         if self.work_at_tidy.replace(work).is_none_or(|before| before == work && !resyncing) {
+            self.disk.drive.give_back();
             memory::give_back();
         } else {
             memory::suit_store_of(status.used_bytes);

@@ -36,12 +36,15 @@ impl Pool {
         Buffer { memory, start, length, index, pool: self.clone() }
     }
 
-    pub(super) fn shrink(&self) {
+    /// Returns whether it has freed any.
+    pub(super) fn shrink(&self) -> bool {
         let Shelves { shelves, bytes } = &mut *self.lock();
+        let before = *bytes;
         for shelf in shelves {
             *bytes -= shelf.free.drain(..shelf.unneeded).map(|memory| memory.len()).sum::<usize>();
             shelf.unneeded = shelf.free.len();
         }
+        *bytes < before
     }
 
     fn lock(&self) -> MutexGuard<'_, Shelves> {
