@@ -19,8 +19,7 @@ A reviewer who had written none of them read every change to a test, a story, a 
 
 ## Weaker, and left
 
-- **Most of the store's unit tests stay in format 7,** which a node now leaves at its first meeting. Of 99 that were run once in format 8, 17 failed.
-  By their messages, they demand a refusal or a dropped commit that the twins remove, or name one file, one write or a size. The crash under a deposit and the full disk now run in both formats.
+- **Most of the store's unit tests stayed in format 7.** They [now run in both](0.4.0-store-in-format-8.md).
 - **One story of K43 keeps format 7.** The other two have format 8.
 - **`package_update` no longer runs PostgreSQL's own script,** only the command by which that starts its unit.
 - **Shrunk copies.** The code stays, and [four of its cases](0.4.0-full-disks.md) have no test. Only 0.3.0 can make such a copy.
@@ -48,3 +47,35 @@ A reviewer who had written none of them read every change to a test, a story, a 
 | Mended planted bugs | Each plants the same fault. They were read, and not run |
 
 These unit tests changed without a record, and rightly: `a_refusal_counts_only_if_every_address_refuses` went with the trust in a refused connection, and two of `process.rs` lost the session and the control group.
+
+## The second review
+
+Another reviewer read the first one's own changes (4b373e24, ad0c8f6f, 6c424500, 5ab2ab05, b2ea1b1a), and every later change to a test, an oracle or a promise, up to LAST.
+They were read, and not run, but for the store's unit tests. No seed has changed, and nothing is tried until it passes.
+That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md), which nobody else has checked.
+
+### Weaker
+
+| Change | What is weaker |
+|---|---|
+| `a_seller_is_heard_where_frames_from_no_address_are_dropped` (25af49c0) | The standby must first have overheard the seller, which the test was meant to rule out. It also does that listening by itself, so the runner's own is not tested. [U70](../bugs/U70-proxy-arp-keeps-the-service-down.md) has what that costs |
+| `KNOWN` in `random.rs` (85c068c3) | One schedule may fail one request. That is K43, a stated limit. The seed and the message are exact, and all else in the run still counts |
+| `sales_go_on_while_a_side_that_loses_to_a_backup` (b2ea1b1a) | Format 8, which users run, has 9 ms for each seed, where 0.3.0 had 8 |
+| The memory test (ad0c8f6f, 6c424500) | Eight faults may pass for moves, where 0.3.0 allowed none. Its one failure is still not explained |
+| `bursts.rs` (5ab2ab05) | It passed in format 8 by its seed, and fails in 7. That hid [U90](../bugs/U90-rationing-forgets-the-heads.md) |
+| G64 (ad0c8f6f) | Its words are as in 0.3.0, but the third cause of EIO is still there, as a limit. It replaces a write that took effect twice (U20) |
+| A memo that is put back (29694580) | The window of 250 ms also opens if 0.3.0 makes the next start. That follows from the two syncs, but was not foreseen when they were chosen. By its commit, the other new limit is 0.3.0's too |
+
+### Sound
+
+| Change | Verdict |
+|---|---|
+| The limits that left the known issues (4b373e24) | Each is one that was decided. Each expected failure keeps its demand as its last line, and now reads the sales back first |
+| T3's incidents, the service's judge, the newcomer after a crash, the holes with a copy (ad0c8f6f) | Stricter, or new |
+| `what_is_acknowledged_between_refused_writes` (5ab2ab05) | The two old cases demand what they did. Only the new one may make no sale |
+| `two_busy_writers_that_part` names its patience (b2ea1b1a) | It is the shipped one, and the test must still diverge |
+| `s10` (9b9e1671) | The files of 0.3.0 have their old bound, and the twins have the same |
+| D10 (2db2f310) | It follows G35 and G56. A report is still demanded, of that node |
+| `accept-under-holder`, and the opening for D5 and D15 (feceff63, 2f6a9332) | Each had been stopped by K22's rule before its check, and now reaches it |
+| The planted bug that moved, and the check of skipped chores (561d752d) | The same fault, and a stricter simulator |
+| The tests of U40 to U42, U50 to U52, U73 and the new walks | New. `patience::the_peers_writes_excuse_no_narrow_way_out` was left alone, and the system was fixed (25460077) |
