@@ -50,7 +50,7 @@ These unit tests changed without a record, and rightly: `a_refusal_counts_only_i
 
 ## The second review
 
-Another reviewer read the first one's own changes (4b373e24, ad0c8f6f, 6c424500, 5ab2ab05, b2ea1b1a), and every later change to a test, an oracle or a promise, up to LAST.
+Another reviewer read the first one's own changes (4b373e24, ad0c8f6f, 6c424500, 5ab2ab05, b2ea1b1a), and every later change to a test, an oracle or a promise, up to e8fd3ad2.
 They were read, and not run, but for the store's unit tests. No seed has changed, and nothing is tried until it passes.
 That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md), which nobody else has checked.
 
@@ -65,6 +65,9 @@ That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md),
 | `bursts.rs` (5ab2ab05) | It passed in format 8 by its seed, and fails in 7. That hid [U90](../bugs/U90-rationing-forgets-the-heads.md) |
 | G64 (ad0c8f6f) | Its words are as in 0.3.0, but the third cause of EIO is still there, as a limit. It replaces a write that took effect twice (U20) |
 | A memo that is put back (29694580) | The window of 250 ms also opens if 0.3.0 makes the next start. That follows from the two syncs, but was not foreseen when they were chosen. By its commit, the other new limit is 0.3.0's too |
+| The same window (a3fd722a) | A kill, and then a power loss before the next start, opens it too |
+| K29's fix (05a08f9a, 59a91a50) | One real loss is now reported only as possible. That is a new limit, with a test that is expected to fail |
+| One bad stretch (384166a7) | The guarantee now leaves out a stretch over both a record and its twin. K20 was to have no such exception; it is listed as a bug |
 
 ### Sound
 
@@ -79,3 +82,6 @@ That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md),
 | `accept-under-holder`, and the opening for D5 and D15 (feceff63, 2f6a9332) | Each had been stopped by K22's rule before its check, and now reaches it |
 | The planted bug that moved, and the check of skipped chores (561d752d) | The same fault, and a stricter simulator |
 | The tests of U40 to U42, U50 to U52, U73 and the new walks | New. `patience::the_peers_writes_excuse_no_narrow_way_out` was left alone, and the system was fixed (25460077) |
+| `attach` over an unreadable head (bd2c71ae) | Format 7 has the old demands, and format 8 must mend it. Both read the sale back |
+| The second office (459a72e8) | It waits for a fact where it had relied on time. The same sales are looked for |
+| K29's former expected failure; the tests of K33, U53 and the sweep's memory | Stricter, or new |
