@@ -2,7 +2,7 @@
 
 ## Since 0.2.0
 
-[The benchmark](../docs/benchmark.md#what-the-fixes-of-the-bugs-cost) has the latest series, and its method. This one came an hour before it. In its run with a p99 of 17 ms, the CPUs waited 4.8 s for real ones.
+[A section below](#030-against-020) has the last series of 0.3.0, and its method. This one came an hour before it. In its run with a p99 of 17 ms, the CPUs waited 4.8 s for real ones.
 
 | | 8f0492bf | 0.2.0 |
 |---|---|---|
@@ -78,3 +78,50 @@ Since 1a0b7bc, the standby also waits for its memo ([L21](bugs/L21-damage-to-the
 | Time to level, as a share of the split | 0.27 (0.27) | 0.21 (0.23) |
 
 The likely cause of most of it is that each reply now waits for a second sync, that of the memo ([R2](bugs/R02-the-memos-second.md)). The fixes were not measured one by one.
+
+## 0.3.0 against 0.2.0
+
+Each is the median (and the worst) of three runs of `twinvol-bench --fresh write-path --cases one,even,saturated --turns 3`, alternately with 0.2.0.
+They ran on a 32-core AMD EPYC virtual machine that ran nothing else. Both nodes and both memos share its one disk, and nothing was tuned.
+
+| | e5c81b53 | 0.2.0 |
+|---|---|---|
+| One write in flight through the leader, p50, µs | 1,213 (1,410) | 548 (579) |
+| through the follower | 1,328 (1,368) | 572 (594) |
+| separated | 752 (772) | 364 (406) |
+| Both nodes' flushes for the first of those | 6.1 (6.1) | 2.8 (3.1) |
+| 15,000 writes/s, p50, ms | 3.5 (3.5) | 2.0 (2.0) |
+| p99 | 6.2 (6.4) | 4.0 (4.4) |
+| Saturated, writes/s | 29,700 (26,800) | 40,500 (39,000) |
+| with b in memory | 46,400 (42,100) | 57,200 (55,300) |
+
+The likely cause is that a mirrored write waits for three syncs on each node. The fixes were not measured one by one.
+
+## 0.4.0 against 0.3.0
+
+[The benchmark](../docs/benchmark.md#this-release) has the method. The runs alternated, 0.3.0 first, and the CPUs waited under 1 s in each. A phase's cell is the p99 of pages / commits, in ms.
+
+| | 85c068c3, first | second | third | 0.3.0, first | second | third |
+|---|---|---|---|---|---|---|
+| Connected | 13.9 / 16.7 | 3.8 / 5.9 | 11.9 / 12.6 | 13.0 / 17.3 | 3.9 / 5.9 | 3.4 / 5.3 |
+| Cut | 798 / 873 | 712 / 764 | 726 / 761 | 763 / 823 | 708 / 748 | 705 / 742 |
+| Separated | 42.9 / 17.4 | 3.6 / 6.0 | 17.2 / 23.4 | 101 / 8.7 | 5.6 / 9.2 | 5.1 / 7.5 |
+| Reconnect | 8.1 / 17.6 | 11.5 / 12.7 | 11.8 / 17.4 | 11.5 / 16.2 | 12.3 / 16.4 | 10.3 / 13.6 |
+| Resync | 16.5 / 22.7 | 12.6 / 20.3 | 10.9 / 17.7 | 17.3 / 22.1 | 27.0 / 39.4 | 13.6 / 21.2 |
+| Level | 8.1 / 12.1 | 6.9 / 9.8 | 3.7 / 6.0 | 10.2 / 13.5 | 10.8 / 17.6 | 68.2 / 78.0 |
+| Second cut | 737 / 804 | 727 / 753 | 719 / 758 | 731 / 802 | 721 / 813 | 727 / 752 |
+| Both write | 91.7 / 84.1 | 19.7 / 20.9 | 3.4 / 5.7 | 11.3 / 13.7 | 25.9 / 40.7 | 3.6 / 6.0 |
+| Fetch replicas | 39.6 / 61.1 | 14.4 / 22.9 | 9.0 / 14.7 | 1,974 / 615 | 29.7 / 46.6 | 10.9 / 17.5 |
+| Diverged | 14.7 / 20.0 | 9.7 / 16.1 | 21.3 / 33.2 | 6,315 / 3,334 | 57.8 / 89.4 | 8.8 / 13.8 |
+| Resolve | 11.3 / 14.2 | 7.4 / 11.3 | 5.5 / 8.2 | 6,530 / 454 | 7.4 / 9.0 | 6.3 / 8.7 |
+| Copy held | 11.4 / 14.2 | 6.0 / 7.8 | 10.8 / 13.7 | 8,103 / 1,678 | 13.6 / 17.1 | 4.5 / 7.2 |
+| Peer killed | 637 / 670 | 636 / 659 | 655 / 674 | 8,180 / 1,272 | 628 / 651 | 685 / 713 |
+| Peer back | 19.8 / 33.7 | 9.7 / 13.9 | 11.8 / 16.2 | 8,132 / 692 | 16.3 / 23.2 | 11.2 / 16.4 |
+| Its length, s | 14 | 15 | 14 | 2 | 2 | 2 |
+| Time to level, s | 1.1 | 2.1 | 2.2 | 4.1 | 3.3 | 6.3 |
+| Blocks read back | 845,264 | 823,586 | 824,610 | 1,105,372 | 820,384 | 831,326 |
+| One in flight, p50, µs | 1,005 | 928 | 1,003 | 1,051 | 1,166 | 1,147 |
+| Even, p99, ms | 6.5 | 6.1 | 4.9 | 7.1 | 6.6 | 8.0 |
+| Saturated, writes/s | 35,596 | 35,010 | 32,427 | 31,781 | 28,714 | 29,841 |
+
+Two things are not explained. A killed peer now takes about 12 s longer to be level again, in every run. And in its first run 0.3.0 fell behind during the fetch, and never caught up.
