@@ -10,13 +10,13 @@ The scenarios were taken from a queue, in another order than `make test-installe
 |---|---|
 | First, ext4 | The guide's setup, `bad_input`, `blackout`, `dead_seller`, `failing_unit`, `frozen_seller`, `move`, `repeated_set`, `shutdown`, `upgrade` |
 | First, XFS | `bound_elsewhere`, `dead_seller`, `fenced_device`, `growth`, `kept_device`, `killed_runner` |
-| Second, ext4 | `bare_mount_point`, `beside_the_last_runner`, `bound_elsewhere`, `btrfs`, `busy_mount`, `crash_loop`, `cut_fibre`, `dropped_probes`, `evicted_nbd_client`, `failing_in_a_cut`, `failing_unit`, `fence`, `fenced_device`, `fleet`, `frozen_in_a_cut`, `frozen_in_two_cuts`, `frozen_seller`, `growth`, `halt_in_a_start`, `kept_device`, `killed_daemon`, `killed_runner`, `lost_carrier`, `missing_disk`, `no_other_way_to_start`, `old_outage`, `only_root_sets_it`, `package_update`, `pulled_in_units`, `second_path`, `settings`, `stalled_daemon`, `standby_behind`, `stop_and_start`, `stranger`, `stuck_stopping`, `suspended_in_a_cut`, `systemd_reexec`, `target_members`, `the_peer_sets_nothing`, `two_sellers`, `unreachable` |
+| Second, ext4 | `bare_mount_point`, `beside_the_last_runner`, `bound_elsewhere`, `btrfs`, `busy_mount`, `crash_loop`, `cut_fibre`, `dropped_probes`, `evicted_nbd_client`, `failing_in_a_cut`, `failing_unit`, `fence`, `fenced_device`, `flaps`, `fleet`, `frozen_in_a_cut`, `frozen_in_two_cuts`, `frozen_seller`, `growth`, `halt_in_a_start`, `hung_unit`, `kept_device`, `killed_daemon`, `killed_runner`, `labelled_address`, `lost_carrier`, `missing_disk`, `no_other_way_to_start`, `old_outage`, `only_root_sets_it`, `package_update`, `pulled_in_units`, `second_path`, `settings`, `simple_crash_loop`, `stalled_daemon`, `standby_behind`, `stop_after_killed_runner`, `stop_and_start`, `stranger`, `stuck_stopping`, `suspended_in_a_cut`, `systemd_reexec`, `target_members`, `the_peer_sets_nothing`, `two_sellers`, `unreachable` |
 
-None failed. Not run to their end: `simple_crash_loop`, `hung_unit`, `stop_after_killed_runner`, `flaps`, `labelled_address`. `hung_unit` passes by showing its limit.
+All 53 passed, and none failed. `hung_unit` passes by showing its limit.
 `failing_unit` and `frozen_seller` had each failed their only earlier run. Each passed twice here, in about a minute. Those failures did not recur, so their cause is not traced; the guests then had fewer cores.
 A move took 1.7 to 2.6 s beyond its units, where the target is 2 s. A dead seller cost 42 s on ext4, and 46 s on XFS.
 
-Of the bugs' own scripts, these passed with the second build: 2 of U2, 1 of U3, 2 of U4. The others that need guests were not run to their end.
+Of the bugs' own scripts, these passed with the second build: 2 of T24, 1 of U1, 2 of U2, 1 of U3, 2 of U4, 4 of U9. The others that need guests were not run to their end.
 
 ## Other trials, with the second build
 
@@ -28,7 +28,7 @@ Of the bugs' own scripts, these passed with the second build: 2 of U2, 1 of U3, 
 | A target that wants `nftables` | `set --dry-run` leaves that out |
 | btrfs on Linux 6.1, with an open file as the runner ends | All 26 writes that succeeded were on the other node |
 | The kernel's `nbd-client` | A second one is refused on either node. One whose hold is taken gets EIO. It attaches again by the plain name, and by a ticket |
-
+| The same with `hidepid=invisible` | As above, until the hold is taken. Then the plain name and `service start` are refused on that node: [U74](bugs/U74-a-hidden-fence-keeps-the-service-down.md) |
 
 ## What was found
 
