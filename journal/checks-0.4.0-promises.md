@@ -80,3 +80,8 @@ Of 83 on d4346356, 64 were ok, and 16 need guests and were not run. Nor were T22
 
 K33 on real daemons, cases 2 to 4 of a trailing memo, the gaps that need a wrong clock, and live backups of the node's directory.
 The drills ran fewer rounds than their targets in the Makefile do, and only on ext4.
+
+## After the last fix
+
+The record was repeated on a release build with the product's code of e8fd3ad2 and fresh seeds: with default settings, with `trailing_memo`, and beside 0.3.0.
+All 50 rounds kept every promise, with 2.3 million writes, 1.9 million reads and 114 power losses. The checker failed its two controls, as it must.
