@@ -69,3 +69,7 @@ So it stays, as `follow_completions`.
 `EventLoop` had 44 fields in one file of 835 lines. The data disk, the way to a stop and other threads' calls now own theirs.
 Three flags for displaced files became one enum, and three for a stop joined its phase. The simulator does not run this code, so the incidents on failed and
 displaced disks, starts and stops checked it.
+
+## The check
+
+A reader who wrote neither compared the event loop with the old file, and most chores' rows with their work, and found no fault. That was by reading only, and left out `Readable`, `Surroundings` and `Copies::announce`.
