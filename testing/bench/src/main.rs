@@ -6,6 +6,7 @@
 
 mod company;
 mod device;
+mod floor;
 mod forged;
 mod lived_in;
 mod load;
@@ -82,7 +83,7 @@ enum Part {
     Cycle(cycle::Args),
     /// Throughput and CPU when saturated, and one write at a time
     Peak(peak::Args),
-    /// A database's latency, writes as ratios to the bare disk's, CPU, and the memo's bytes a day
+    /// A database's latency, writes as ratios to the floor's, CPU, and the memo's bytes a day
     WritePath(write_path::Args),
     /// The bare disk, nbdkit's null server and QEMU's mirror
     Peers(peers::Args),

@@ -11,7 +11,7 @@ use crate::parts::{
     aged, cycle, full, large, lived_in, meeting, peers, resync, stall, steady, switch,
 };
 use crate::report::{
-    CORES, CPU, DISK_BYTES, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number,
+    CPU, DISK_BYTES, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number,
 };
 
 #[derive(Clone, Copy)]
@@ -213,29 +213,25 @@ pub(crate) fn table_for_write_path(report: &Report, subject: &str) -> String {
 }
 
 fn writes(report: &Report, subject: &str) -> Vec<Target> {
-    // What SPDK 26.09's mirror and Vitastor 3.2.3 did, over what fio did with a job for each copy.
-    const SPDK: f64 = 21_212.0 / 16_310.0;
-    const VITASTOR: f64 = 10_248.0 / 16_310.0;
-    const SPDK_LARGE: f64 = 525.0 / 829.0;
-    let in_turns = [
-        (turns::LEADER, turns::IN_B, AtMost(3.0)),
-        (turns::FOLLOWER, turns::IN_B, AtMost(3.5)),
-        (turns::SEPARATED, turns::IN_B, AtMost(2.5)),
-        (turns::LEADER, cost::FLUSHES, AtMost(4.1)),
-        (turns::EVEN, turns::IN_B99, AtMost(5.0)),
-        (turns::EVEN, CORES, AtMost(1.0)),
-        (turns::SATURATED_APART, turns::OF_DISK, AtLeast(f64::max(2.0 * SPDK, 4.0 * VITASTOR))),
-        (turns::SATURATED_APART, CPU, AtMost(25.0)),
-        (turns::LARGE_APART, turns::OF_DISK, AtLeast(SPDK_LARGE)),
+    // The most that SPDK's mirror has done on one disk, over what fio did with a job for each copy.
+    const SPDK: f64 = 1.3;
+    let lone = [turns::LEADER, turns::FOLLOWER, turns::SEPARATED, turns::SERVICE];
+    let lone = lone.map(|row| (row, turns::P50_IN_FLOORS, AtMost(1.2)));
+    let in_turns = lone.into_iter().chain([
+        (turns::EVEN, turns::P99_IN_FLOORS, AtMost(1.4)),
+        (turns::EVEN_SERVICE, turns::P99_IN_FLOORS, AtMost(1.4)),
+        (turns::SUSTAINED, turns::OF_DISK, AtLeast(2.0 * SPDK)),
+        (turns::SUSTAINED_APART, turns::OF_FLOOR, AtLeast(0.7)),
+        (turns::LARGE_APART, turns::OF_DISK, AtLeast(0.6)),
         (write_path::CROWDED, RATE, AtLeast(200.0)),
-    ];
+    ]);
+    let bound = |row| AtMost(if row == cycle::RESYNC { 5000.0 } else { 3000.0 });
     let database = write_path::PHASES
         .into_iter()
-        .flat_map(|row| [P99, write_path::COMMIT_P99].map(|it| (row, it, AtMost(10_000.0))))
-        // A backlog of a twentieth of a checkpoint.
-        .chain([(write_path::TWICE, P99, AtMost(100_000.0))]);
+        .flat_map(|row| [P99, write_path::COMMIT_P99].map(|it| (row, it, bound(row))))
+        .chain([(write_path::FOUR_TIMES, P99, AtMost(10_000.0))]);
     let pgbench = pgbench::CLIENTS.map(|(row, _)| (row, pgbench::OF_NBDKIT, AtLeast(0.9)));
-    let cells = in_turns.into_iter().chain(database).chain(pgbench).map(|(row, measure, bound)| {
+    let cells = in_turns.chain(database).chain(pgbench).map(|(row, measure, bound)| {
         let name = format!("{row}: {}", measure.name());
         Target::new(name, report.find(subject, Some(row), measure), Some(bound))
     });

@@ -27,11 +27,6 @@ pub(crate) fn fio(file: &Path, depth: usize, time: Duration) -> Result<(f64, Lat
     fio_with(&[], file, depth, time)
 }
 
-/// The same writes as a Poisson process. fio counts from submission, which flatters the disk.
-pub(crate) fn fio_paced(file: &Path, rate: u32, time: Duration) -> Result<(f64, Latency)> {
-    fio_with(&[&format!("--rate_iops={rate}"), "--rate_process=poisson"], file, 128, time)
-}
-
 fn fio_with(options: &[&str], file: &Path, depth: usize, time: Duration) -> Result<(f64, Latency)> {
     let mut fio = tied_command("fio");
     fio.args("--name=floor --output-format=json --thread --time_based --rw=randwrite".split(' '));

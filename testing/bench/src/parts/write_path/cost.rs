@@ -11,7 +11,7 @@ use crate::load::Record;
 use crate::report::Measure::{self, Lower};
 use crate::report::{CORES, CPU, Sheet};
 
-pub(crate) const FLUSHES: Measure = Lower("flushes");
+const FLUSHES: Measure = Lower("flushes");
 pub(crate) const IDLE_CPU: Measure = Lower("idle node, % of a core");
 pub(crate) const IDLE_THREADS: Measure = Lower("idle node, threads");
 

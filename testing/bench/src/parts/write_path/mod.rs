@@ -20,6 +20,7 @@ use crate::setup::{DEPOT_RATE, Subject, VOLUME_BYTES, bytes_of};
 pub(crate) const PHASES: [&str; 4] =
     [cycle::CONNECTED, cycle::SEPARATED, cycle::RESYNC, cycle::LEVEL];
 pub(crate) const TWICE: &str = "twice, b in memory";
+pub(crate) const FOUR_TIMES: &str = "four times, b in memory";
 pub(crate) const CROWDED: &str = "beside 2 x 32 MiB";
 pub(crate) const COMMIT_P99: Measure = Lower("commit p99");
 const COMMIT_P50: Measure = Lower("commit p50");
@@ -33,6 +34,8 @@ pub(crate) enum Case {
     Database,
     /// The same at twice the rate, connected, with b's store in memory
     Twice,
+    /// And at four times the rate
+    FourTimes,
     /// One write in flight: connected, through the follower and separated
     One,
     /// Even traffic at the rate
@@ -43,6 +46,8 @@ pub(crate) enum Case {
     Service,
     /// 4 connections with 32 writes in flight on each: on one disk, and with b's store in memory
     Saturated,
+    /// The same in one long turn, so that the sweep is in it
+    Sustained,
     /// The same with eight writes of 1 MiB
     Large,
     /// One 4 KiB write in flight beside two of 32 MiB
@@ -64,12 +69,18 @@ pub(crate) struct Args {
     /// Writes a second
     #[arg(long, default_value_t = DEPOT_RATE, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// Turns that each load takes with the bare disk
+    /// Turns that each load takes with the floor and the bare disk
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     turns: u32,
     /// Seconds for which the database is connected, and separated; half that for the other phases
     #[arg(long, default_value = "16", value_parser = seconds)]
     seconds: Duration,
+    /// Seconds in each turn of a load at a rate, or a saturating one
+    #[arg(long, default_value = "1", value_parser = seconds)]
+    turn_seconds: Duration,
+    /// Seconds of the sustained load
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    sustained_seconds: Duration,
     /// A directory in memory
     #[arg(long, default_value = "/dev/shm")]
     memory: PathBuf,
@@ -80,8 +91,10 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     if args.cases.contains(&Case::Database) {
         database(args, subject, report)?;
     }
-    if args.cases.contains(&Case::Twice) {
-        twice(args, &subject.with_b_in(&args.memory), report)?;
+    for (case, row, times) in [(Case::Twice, TWICE, 2), (Case::FourTimes, FOUR_TIMES, 4)] {
+        if args.cases.contains(&case) {
+            overload(row, times, args, &subject.with_b_in(&args.memory), report)?;
+        }
     }
     turns::run(args, subject, report)?;
     if args.cases.contains(&Case::Crowded) {
@@ -133,9 +146,15 @@ fn database(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-fn twice(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
+fn overload(
+    row: &str,
+    times: u32,
+    args: &Args,
+    subject: &Subject,
+    report: &mut Report,
+) -> Result<()> {
     let depot = subject.depot(VOLUME_BYTES, 3 << 30)?;
-    let (pair, spec) = (&depot.pair, Spec::database(2 * args.rate).remembered());
+    let (pair, spec) = (&depot.pair, Spec::database(times * args.rate).remembered());
     let (record, costs) =
         cost::of(pair, || spec.run_for(&Endpoint::volume_of(&pair.a), args.seconds))?;
     let (pages, commits) = (record.overall(), record.commits.overall());
@@ -143,9 +162,9 @@ fn twice(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
         [(P50, pages.p50), (P99, pages.p99), (COMMIT_P50, commits.p50), (COMMIT_P99, commits.p99)];
     for (table, figures) in [("database", &figures[..]), ("each write", &costs)] {
         let mut sheet = report.sheet(&subject.name, table);
-        figures.iter().for_each(|&(measure, value)| sheet.put(TWICE, measure, value));
+        figures.iter().for_each(|&(measure, value)| sheet.put(row, measure, value));
     }
-    check(TWICE, &Endpoint::volume_of(&pair.b), record.contents()).map(drop)
+    check(row, &Endpoint::volume_of(&pair.b), record.contents()).map(drop)
 }
 
 fn crowded(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
