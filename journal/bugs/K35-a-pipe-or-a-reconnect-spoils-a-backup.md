@@ -43,5 +43,5 @@ the old connection still seems open looks like a second backup, and is not caugh
 
 ## The fix of 0.4.0
 
-The notes are gone: [`NAME@now` is read from its start](../backups.md#read-from-its-start). What is left are two limits. A pipe to a new file looks like one over a chain's base, so only a restore shows that. And a tool that goes back to the
-start on a new connection looks like a new backup, even if it keeps the old connection's map of holes.
+The notes are gone: [`NAME@now` is read from its start](../backups.md#read-from-its-start). What is left are two limits. A pipe to a new file looks like one over a chain's base, so only a restore shows that. And a tool that asks a new
+connection for everything again looks like a new backup. One that keeps its map of holes is stopped by [U111](U111-a-backup-finishes-with-an-old-map-of-holes.md).

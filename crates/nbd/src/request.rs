@@ -59,6 +59,13 @@ pub enum Command {
 #[must_use = "the client waits for a reply"]
 pub struct ReplyTo(pub(crate) Header);
 
+impl ReplyTo {
+    /// Where the request begins.
+    pub fn offset(&self) -> u64 {
+        self.0.offset
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
     pub(crate) flags: u16,
