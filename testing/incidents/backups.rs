@@ -304,7 +304,7 @@ h.block_status({SIZE}, 0, lambda context, offset, extents, error: print(extents)
         pair.b.read_only_uri()
     );
     let extents = nbdsh(&now_uri(&pair.b), &["base:allocation"], &script);
-    assert_eq!(extents.trim(), format!("[8192, 0, {}, 3]", SIZE - 8192));
+    assert_eq!(extents.trim(), format!("[8192, 0, {}, 3, 4096, 0]", SIZE - 12288));
 }
 
 #[test]

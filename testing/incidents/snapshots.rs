@@ -115,11 +115,13 @@ fn a_dirty_bitmap_has_exactly_the_written_trimmed_and_zeroed_blocks_on_either_no
         tv snapshot two; io 'write -P 3 256k 4k'";
     shell(&pair, &pair.b, script).ok();
     let between = [[4096, 4096], [64 << 10, 8192], [128 << 10, 4096], [32 * MIB, 8192]];
+    // See U111.
+    let last = [64 * MIB - 4096, 4096];
     for node in pair.nodes() {
         let (two, now) = (field(node, "two", "uri"), node.status()["backup_uri"].clone());
         assert_eq!(dirty(node, &two, "one"), between);
-        assert_eq!(dirty(node, now.as_str().unwrap(), "two"), [[256 << 10, 4096]]);
-        assert_eq!(dirty(node, now.as_str().unwrap(), "one").len(), 5);
+        assert_eq!(dirty(node, now.as_str().unwrap(), "two"), [[256 << 10, 4096], last]);
+        assert_eq!(dirty(node, now.as_str().unwrap(), "one").len(), 6);
         assert_mentions(&shell(&pair, node, &format!("nbdinfo '{two}'")).ok(), "dirty-bitmap:one");
         assert_eq!(node.count("copy_bytes_sent_total"), 0);
     }
