@@ -44,3 +44,8 @@ See [tickets](../tickets.md) and [nothing-beside-0.2.0](../nothing-beside-0.2.0.
 | `memo::a_holder_that_came_in_a_cut_does_not_come_back_to_a_rebuilt_server` | Also after a restart (K22) |
 | `guests::a_guests_writes_overtake_none_if_its_host_has_written_other_blocks_and_restarted` | None (K45) |
 | `strangers::plain_nbd_on_loopback_is_closed_to_other_users` | Tries each kind of export, root, and `nbd_insecure` (K55) |
+
+## After `CLIENT_FENCED` had gone
+
+No client is fenced by its address any more, so no node of this release raises that warning. The simulator's
+`a_failover_to_the_loser_of_an_old_resolve_can_write` still has such a client, and now looks for its fence in `status`.

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use twinvol_mirror::RequestError::{Fenced, Held};
-use twinvol_mirror::{
-    Command, LosersClients, Notice, Problem, Refusal, Resolution, Rule, State, Whose,
-};
+use twinvol_mirror::{Command, LosersClients, Notice, Refusal, Resolution, Rule, State, Whose};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
 use crate::{
-    exclusive, exclusive_and_remote, has_problem, heal_until_both_versions_are_whole, is_switch,
-    millis, until_notice, wins,
+    exclusive, exclusive_and_remote, heal_until_both_versions_are_whole, is_switch, millis,
+    until_notice, wins,
 };
 
 /// A client of `side` has written block 1, and is still there.
@@ -302,7 +300,7 @@ fn a_client_with_a_certificate_is_fenced_once_the_other_node_has_written() {
     assert_eq!(pair.try_write(A, 1), Err(Fenced), "it overwrites a sale that it never saw");
 }
 
-/// A local client's fence has long ended. A remote one's cannot, and has been a warning all along.
+/// A local client's fence has long ended. A remote one's cannot, and `status` has shown it all along.
 #[test]
 fn a_failover_to_the_loser_of_an_old_resolve_can_write() {
     for is_remote in [false, true] {
@@ -317,7 +315,7 @@ fn a_failover_to_the_loser_of_an_old_resolve_can_write() {
         pair.power_cycle(B);
         pair.heal_until(State::Connected);
         pair.run_for(Duration::from_secs(3600));
-        assert_eq!(has_problem(&pair, B, Problem::ClientFenced), is_remote);
+        assert_eq!(pair.status(B).fenced.len(), usize::from(is_remote));
         pair.lose_power(A);
         pair.run_for(millis(3000));
         if is_remote {
