@@ -13,4 +13,4 @@ The fence of an `nbd-client` lasts until the boot or `hold --unfence`, and stops
 
 ## Test
 
-None yet.
+`a_fenced_nbd_client_keeps_no_hidden_process_out` is expected to fail.

@@ -143,7 +143,6 @@ pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::WritesOutOfReach => WRITES_OUT_OF_REACH,
         Problem::WasDown => WAS_DOWN,
         Problem::SwitchWaits => SWITCH_WAITS,
-        Problem::ClientFenced => CLIENT_FENCED,
         Problem::MemoLate => MEMO_LATE,
         Problem::MemoLost => MEMO_LOST,
         Problem::CopiesPileUp => COPIES_PILE_UP,

@@ -35,7 +35,6 @@ const REPORTED: &[fn(&Node, &mut Problems)] = &[
     Node::report_switch,
     Node::report_memo,
     Node::report_doubt_copies,
-    Node::report_fences,
     Node::report_peer,
     Node::report_refusal,
     Node::report_too_many_copies,
