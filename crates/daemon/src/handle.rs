@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use mio::Waker;
 use socket2::Socket;
+use twinvol_admin::control::Lineage;
 use twinvol_admin::control::admin::Roster;
+use twinvol_admin::report::backup::BackupReport;
 use twinvol_admin::report::{Report, health};
 use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::Directory;
@@ -16,7 +18,7 @@ use twinvol_host::directory::settings::Settings;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::queue::{self, Consumer, Producer};
 use twinvol_mirror::{
-    Act, Answer, Asker, Command, Export, Refusal, Reply, Request, RequestError, State, Witness,
+    Act, Answer, Asker, Command, Export, Refusal, Reply, Request, RequestError, State, Tip, Witness,
 };
 
 use super::clients::tls::Certificates;
@@ -45,6 +47,7 @@ pub(super) enum Call {
     Report(Sender<Report>),
     Subscribe(Producer<News>),
     Witness(Sender<Witness>),
+    Lineage(Tip, Sender<Lineage>),
     /// The answer waits until the audit log has every decision so far, or is reported to be behind.
     AwaitLog(Sender<()>),
     Command(Command, Option<Asker>, Sender<Result<Answer, Refusal>>),
@@ -82,6 +85,8 @@ pub struct Handle {
     pub(super) nbd_tls: Arc<Mutex<Option<Certificates>>>,
     /// That of the disk which is in service.
     pub(super) meter: Arc<Mutex<Meter>>,
+    /// In memory, so that no report waits for the directory's disk.
+    pub(super) backups: Arc<Mutex<Option<BackupReport>>>,
 }
 
 /// An answer that is on its way.
@@ -131,6 +136,8 @@ impl Handle {
         let nbd_tls = self.nbd_tls.lock().expect("nothing panics with it").clone();
         report.findings.extend(nbd_tls.as_ref().and_then(Certificates::finding));
         report.findings.extend(meter.no_reserve.finding());
+        let backups = self.backups.lock().expect("nothing panics with it").clone();
+        report.backup = backups.map(|it| it.as_of(twinvol_host::units::unix_time().as_secs()));
         health::assess(&mut report);
         report
     }
@@ -140,6 +147,11 @@ impl Handle {
         let (reader, news) = queue::bounded(MAX_UNREAD);
         self.tell(Call::Subscribe(reader));
         news
+    }
+
+    pub(crate) fn lineage(&self, tip: Tip) -> Result<Lineage> {
+        ensure!(tip.is_sound(), "a backup's history is damaged; see `twinvol backup check`");
+        self.call(|answer| Call::Lineage(tip, answer)).wait()
     }
 
     pub fn witness(&self) -> Result<Witness> {

@@ -7,6 +7,7 @@ use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::keys::PublicKey;
 
 use super::args::{Audit, Consent, Export, Hold, Init, Node, Pace, Resolve};
+use super::backup::{BackupCommand, Restore};
 use super::fleet::FleetCommand;
 use super::import::Import;
 use super::joining::{Invite, Join};
@@ -175,6 +176,14 @@ pub(super) enum Command {
     /// been read. Only blocks that differ are written, so import a disk once while it is in use, and
     /// again once it is unmounted. It returns when the other node has the image too, or is out of reach.
     Import(Import),
+    /// Send backups to head office on a schedule, and list, check and prune them there
+    #[command(subcommand)]
+    Backup(BackupCommand),
+    /// Make a backup the volume, and keep the old volume as a copy
+    ///
+    /// It works as `import` does: nothing changes until all of the backup has been read, and found equal
+    /// to what the depot sent. The backup's audit log and settings go into DIR/restored.
+    Restore(Restore),
     /// Cap, pause or resume this pair's resync, until the next such order, or until both daemons are down
     Resync {
         #[command(flatten)]

@@ -9,6 +9,7 @@ macro_rules! say {
 
 mod args;
 mod audit;
+mod backup;
 mod commands;
 mod demo;
 mod diff;
@@ -124,6 +125,8 @@ fn run(command: Command) -> Result<()> {
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),
         Command::Import(args) => import::import(&args),
+        Command::Backup(command) => backup::run(command),
+        Command::Restore(args) => backup::restore(&args),
         Command::Mount(args) => mount::mount(&args),
         Command::Unmount(args) => mount::unmount(&args.path),
         Command::Settle(args) => settle::settle(&args),

@@ -59,6 +59,8 @@ impl Connection {
                 | Query::ReloadKeys
                 | Query::Runner(_)
                 | Query::Witness
+                | Query::Lineage(_)
+                | Query::Backups(_)
                 | Query::Events { only_now: true }
         );
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;

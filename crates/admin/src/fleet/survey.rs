@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use twinvol_host::directory::keys::SecretKey;
-use twinvol_host::units::size;
+use twinvol_host::units::{size, span};
 use twinvol_mirror::{Access, Freshness, State};
 
 use super::ask::ask_all_fairly;
@@ -148,6 +148,19 @@ impl Pair {
             bytes if self.all_seen => size(bytes),
             0 => "?".into(),
             bytes => format!("{}+", size(bytes)),
+        }
+    }
+
+    /// The age of its newest backup, in one word. Nodes that are apart may each have their own.
+    pub fn backup(&self) -> String {
+        let known = self.answering().filter_map(|(_, it)| it.backup.as_ref());
+        let known = Vec::from_iter(known.map(|it| (it.newest.is_none(), it.age_seconds)));
+        let is_one = self.answering().any(|(_, it)| it.status.state == State::Connected);
+        match if is_one { known.iter().min() } else { known.iter().max() } {
+            Some(&(false, age)) => span(age).split(' ').take(1).collect(),
+            Some((true, _)) => "never".into(),
+            None if self.answering().count() > 0 => "unset".into(),
+            None => "?".into(),
         }
     }
 

@@ -170,6 +170,16 @@ fn render(report: &Report, dialect: Dialect) -> String {
         page.family(name, "gauge", help);
         page.sample("", &[], value);
     }
+    page.family("backup_configured", "gauge", "Whether this node has a target for backups");
+    page.sample("", &[], u8::from(report.backup.is_some()));
+    if let Some(backup) = &report.backup {
+        page.family(
+            "backup_age_seconds",
+            "gauge",
+            "Of the newest whole backup, or since the target was set",
+        );
+        page.sample("", &[], backup.age_seconds);
+    }
     for (name, value, help) in counters(report) {
         page.family(name, "counter", help);
         page.sample("_total", &[], value);

@@ -117,6 +117,7 @@ checks! {
     SERVICE_DIFFERS: Warn,
     SERVICE_UNSAFE: Warn,
     NO_STANDBY: Warn,
+    BACKUP_OLD: Warn,
 }
 
 /// Findings that say no more than the state does.
@@ -180,6 +181,7 @@ pub fn assess(report: &mut Report) {
     let more = [of_state, copy_outgrows_disk, copies_held, replica_held, damage_seen, space_low]
         .map(|of| of(report));
     report.findings.extend(more.into_iter().flatten());
+    report.findings.extend(report.backup.as_ref().and_then(|it| it.finding()));
     report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     report.health = report.findings.first().map_or(Health::Ok, |worst| worst.severity);
 }

@@ -57,6 +57,11 @@ impl EventLoop {
             Call::Report(answer) => self.askers.push((self.now(), Asker::Once(answer))),
             Call::Subscribe(reader) => self.askers.push((self.now(), Asker::Reader(reader))),
             Call::Witness(answer) => drop(answer.send(self.node.witness())),
+            Call::Lineage(theirs, answer) => {
+                let (has_all, has_any) = self.node.has_writes(&theirs);
+                let tip = self.node.tip().write_numbers().collect();
+                drop(answer.send(twinvol_admin::control::Lineage { tip, has_all, has_any }));
+            }
             Call::Service(crate::service::ServiceCall::Ask(.., answer))
                 if !self.node.can_record_decision() =>
             {

@@ -20,6 +20,7 @@ use twinvol_admin::audit::writer::Log;
 use twinvol_admin::report::{Progress, summary};
 use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::Directory;
+use twinvol_host::directory::backup::BackupFile;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::disk::Engine;
 use twinvol_host::system::apart::Apart;
@@ -179,6 +180,7 @@ impl EventLoop {
             event_loop,
             Handle {
                 start_admin: parts.start_admin,
+                backups: Arc::new(directory.backup_file(BackupFile::State).ok().flatten().into()),
                 in_effect,
                 calls: sender,
                 waker,

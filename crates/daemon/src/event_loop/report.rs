@@ -91,6 +91,7 @@ impl EventLoop {
             spare_bytes: self.node.spare_bytes(),
             had_volume: self.node.had_volume(),
             service: self.service.status(),
+            backup: None,
             memo_shares_disk: self.disk.memo_shares_disk,
             audit: self.observers.audit_report(&self.node),
             requests: self.clients.requests.clone(),

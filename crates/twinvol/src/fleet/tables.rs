@@ -25,8 +25,8 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     );
     let row = |pair| row(pair, versions.len() > 1);
 
-    let heading =
-        ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "NODES"].map(String::from);
+    let heading = ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "BACKUP", "NODES"]
+        .map(String::from);
     let rows = align([heading].into_iter().chain(pairs.iter().map(row)).collect());
     text += &format!("\n{}", rows[0]);
     for (row, pair) in rows[1..].iter().zip(pairs) {
@@ -37,7 +37,7 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     text
 }
 
-fn row(pair: &Pair, with_versions: bool) -> [String; 6] {
+fn row(pair: &Pair, with_versions: bool) -> [String; 7] {
     let node = |node: &Member| match &node.status {
         Some(Report { status, version, .. }) => {
             let version = if with_versions { format!(" on {version}") } else { String::new() };
@@ -53,6 +53,7 @@ fn row(pair: &Pair, with_versions: bool) -> [String; 6] {
         pair.unmirrored(),
         if_known(pair.copies().len().to_string()),
         pair.holder(),
+        pair.backup(),
         pair.nodes.iter().map(node).collect::<Vec<_>>().join(", "),
     ]
 }

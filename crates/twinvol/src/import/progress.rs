@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use twinvol_host::units::{size, span};
 
-pub(super) struct Meter {
+pub(crate) struct Meter {
     verb: &'static str,
     began: Instant,
     shown: Instant,
@@ -13,19 +13,19 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub(super) fn new(verb: &'static str) -> Meter {
+    pub(crate) fn new(verb: &'static str) -> Meter {
         let began = Instant::now();
         Meter { verb, began, shown: began, is_terminal: io::stderr().is_terminal() }
     }
 
-    pub(super) fn note(&mut self, done: u64, total: u64) {
+    pub(crate) fn note(&mut self, done: u64, total: u64) {
         if self.shown.elapsed() >= Duration::from_millis(if self.is_terminal { 250 } else { 5000 })
         {
             self.show(done, total);
         }
     }
 
-    pub(super) fn show(&mut self, done: u64, total: u64) {
+    pub(crate) fn show(&mut self, done: u64, total: u64) {
         self.shown = Instant::now();
         let rate = u128::from(done) * 1000 / self.began.elapsed().as_millis().max(1);
         let rate = u64::try_from(rate).unwrap_or(u64::MAX);

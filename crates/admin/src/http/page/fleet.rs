@@ -40,6 +40,7 @@ pub fn fleet(pairs: &[Pair]) -> Reply {
                 tr {
                     th { "Pair" } th { "Condition" } th { "Holder" } th { "Nodes" }
                     th.number { "On one disk only" } th.number { "Copies" }
+                    th.number { "Backup" }
                 }
                 @for pair in pairs { (rows(pair)) }
             }
@@ -78,12 +79,13 @@ fn rows(pair: &Pair) -> Markup {
             }
             td.number { @if pair.all_seen { (figure(pair.unmirrored_bytes, pair.unmirrored())) } @else { (pair.unmirrored()) } }
             td.number { (figure(copies as u64, copies.to_string())) }
+            td.number { (pair.backup()) }
         }
         @for copy in pair.kept_copies() {
-            tr.problem { td {} td.long.quiet colspan="5" { (sentence(&copy)) } }
+            tr.problem { td {} td.long.quiet colspan="6" { (sentence(&copy)) } }
         }
         @for problem in &pair.problems {
-            tr.problem { td {} td.long colspan="5" { (sentence(problem)) } }
+            tr.problem { td {} td.long colspan="6" { (sentence(problem)) } }
         }
     }
 }

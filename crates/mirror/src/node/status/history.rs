@@ -14,6 +14,12 @@ impl Node {
         self.parts.versions.tip()
     }
 
+    /// Whether the volume can be shown to have all of these writes, and whether any.
+    pub fn has_writes(&self, tip: &Tip) -> (bool, bool) {
+        let history = self.parts.versions.history();
+        (history.contains(self.tip(), tip), !history.common(self.tip(), tip).is_empty())
+    }
+
     pub fn remembered_generations(&self) -> u64 {
         self.parts.versions.history().len() as u64
     }

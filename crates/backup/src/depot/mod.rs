@@ -1,0 +1,466 @@
+//! The depot's side. Both nodes run this, and neither keeps anything but what is at the target and
+//! in the pair's snapshots. So the next step is the same on both, after any kill.
+
+mod node;
+pub(crate) mod send;
+mod settings;
+mod standing;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use twinvol_admin::control::{Query, client};
+use twinvol_admin::report::Report;
+use twinvol_admin::report::backup::BackupReport;
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::backup::BackupFile;
+use twinvol_host::units::{size, unix_time};
+use twinvol_mirror::State;
+
+pub use self::node::note_restore;
+pub use self::settings::Settings;
+use self::standing::{Standing, has_source, since_last_backup, snapshot_of};
+use crate::catalogue::Catalogue;
+use crate::format::{Kind, Plan, Record, VERSION};
+use crate::store::{Damaged, Store};
+
+/// How long the other node may send nothing before this one goes on with its backup.
+const STALL_IF_ASKED: Duration = Duration::from_secs(15);
+const STALL_ON_SCHEDULE: Duration = Duration::from_secs(15 * 60);
+/// A new try would first have to read again what has been sent.
+const PATIENCE_ON_SCHEDULE: Duration = Duration::from_secs(30 * 60);
+/// Of backups that one turn begins. Only a prune or the other node spoils one.
+const MOST_BEGINNINGS: usize = 5;
+
+#[derive(Clone, Copy, Default)]
+pub struct Wish {
+    /// A backup with every write so far. Otherwise one only if it is due.
+    pub is_now: bool,
+    /// On no base.
+    pub is_full: bool,
+    /// Even if the target's backups seem to be another volume's.
+    pub adopts: bool,
+}
+
+pub struct Depot {
+    directory: Directory,
+    catalogue: Catalogue,
+    /// Where the other node was last seen to be: in which folder, with how many objects, and since when.
+    watched: Option<(String, usize, Instant)>,
+    /// The backup whose age counts for this node.
+    latest: Option<Plan>,
+}
+
+struct Turn<'a> {
+    store: &'a mut Store,
+    settings: &'a Settings,
+    wish: Wish,
+    /// What a backup must have to grant a wish for one now: a higher number, or exactly these writes.
+    asked_after: u64,
+    is_granted: bool,
+    beginnings: usize,
+}
+
+enum Step {
+    Again,
+    /// The other node is at it.
+    Wait,
+    Done,
+}
+
+impl Depot {
+    pub fn new(directory: Directory) -> Depot {
+        Depot { directory, catalogue: Catalogue::default(), watched: None, latest: None }
+    }
+
+    /// Returns the name of the backup, once that and the unsettled copies are whole at the target.
+    pub fn run(&mut self, wish: Wish) -> Result<String> {
+        self.turn(&Settings::load(&self.directory)?, wish)?;
+        self.latest
+            .as_ref()
+            .map(|it| it.name.clone())
+            .context("the backup has gone; run this again")
+    }
+
+    /// Until the node has no settings for backups.
+    pub fn follow_schedule(&mut self) -> Result<()> {
+        let (mut last_error, mut last_target) = (None, None);
+        while self.directory.has_backup_file(BackupFile::Settings) {
+            let settings = Settings::load(&self.directory)?;
+            let is_known = last_target.replace(settings.to.clone()).as_ref() == Some(&settings.to);
+            if !is_known {
+                *self = Depot::new(self.directory.clone());
+            }
+            let is_idle = self.catalogue.begun.is_empty() && last_error.is_none();
+            if !is_idle || is_due(self.latest.as_ref(), settings.every) {
+                let error = self.turn(&settings, Wish::default()).err().map(|it| format!("{it:#}"));
+                if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+                    eprintln!("WARNING: no backup was sent: {error}");
+                }
+                last_error = error;
+            }
+            std::thread::sleep(poll(&settings));
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, settings: &Settings, wish: Wish) -> Result<()> {
+        let _one_at_a_time = self.directory.lock_backups(|| {
+            eprintln!("Waiting for the backup that this node is sending.");
+        })?;
+        let outcome = settings.open(&self.directory).and_then(|mut store| {
+            self.catalogue = self.catalogue.reload(&store)?;
+            let (store, asked_after) = (&mut store, self.catalogue.last_number);
+            let mut turn =
+                Turn { store, settings, wish, asked_after, is_granted: false, beginnings: 0 };
+            loop {
+                match self.step(&mut turn)? {
+                    Step::Again => {}
+                    Step::Wait if wish.is_now => std::thread::sleep(Duration::from_millis(250)),
+                    Step::Wait | Step::Done => return Ok(()),
+                }
+            }
+        });
+        self.publish(settings, outcome.as_ref().err());
+        outcome
+    }
+
+    fn step(&mut self, turn: &mut Turn) -> Result<Step> {
+        // In this order, so that each snapshot's plan is seen if it has been written.
+        let report = node::report(&self.directory)?;
+        self.catalogue = self.catalogue.reload(turn.store)?;
+        let (catalogue, directory) = (self.catalogue.clone(), self.directory.clone());
+        let lineage = |tip: &[_]| node::lineage(&directory, tip);
+        // Before the standing, so that whatever has these writes has those of all that it follows.
+        let tip = lineage(&[])?.tip;
+        let standing = Standing::of(&catalogue, &report, lineage)?;
+        self.latest = standing.latest(&report).map(|it| it.plan.clone());
+
+        let mut open = Vec::new();
+        for plan in catalogue.unfinished().filter(|it| has_source(&report, it)) {
+            let is_ours = plan.node == report.status.node
+                || report.status.state == State::Connected
+                || lineage(&plan.tip)?.has_all;
+            let is_wanted = !turn.wish.is_full || plan.base.is_none() || plan.kind == Kind::Copy;
+            match is_wanted && send::is_viable(&catalogue, plan) {
+                true => open.extend(is_ours.then_some(plan)),
+                false => {
+                    if let Some(snapshot) = snapshot_of(&report, plan) {
+                        return node::release(&directory, snapshot).map(|()| Step::Again);
+                    }
+                }
+            }
+        }
+        if let Some(plan) = open.iter().find(|it| it.kind == Kind::Volume) {
+            return self.go_on(turn, &report, plan);
+        }
+
+        let is_wanted = match (&self.latest, turn.wish.is_now) {
+            (Some(plan), true) if standing.follows.iter().any(|it| it.plan.name == plan.name) => {
+                let is_late_enough = plan.number() > turn.asked_after + 1
+                    || (plan.number() > turn.asked_after && plan.node == report.status.node);
+                let is_new = plan.number() > turn.asked_after || turn.is_granted;
+                let is_enough = is_late_enough || (is_new && plan.tip == tip);
+                !is_enough || (turn.wish.is_full && !turn.is_granted)
+            }
+            (_, true) => true,
+            _ if turn.is_granted => false,
+            // The node that sent the last one goes first, since the target has its audit log.
+            (Some(plan), false) if plan.node != report.status.node => {
+                is_due(Some(plan), turn.settings.every + 3 * poll(turn.settings))
+            }
+            (plan, false) => is_due(plan.as_ref(), turn.settings.every),
+        };
+        if is_wanted {
+            standing.check_fit(&report, turn.wish.adopts)?;
+            return self.begin(turn, &report, &standing, tip);
+        }
+        if report.status.outdated || standing.follows.is_empty() {
+            return Ok(Step::Done);
+        }
+        self.release_needless(&report)?;
+        match open.first() {
+            Some(plan) => self.go_on(turn, &report, plan),
+            None => self.begin_copy(turn, &report, &standing),
+        }
+    }
+
+    fn begin(
+        &mut self,
+        turn: &mut Turn,
+        report: &Report,
+        standing: &Standing,
+        earlier_tip: Vec<twinvol_history::WriteNumber>,
+    ) -> Result<Step> {
+        let (status, mut number) = (&report.status, self.catalogue.last_number + 1);
+        while let Some(taken) = report.snapshots.iter().find(|it| node::number(it) == Some(number))
+        {
+            if taken.node == status.node {
+                // A kill came before its plan.
+                return node::release(&self.directory, taken).map(|()| Step::Again);
+            }
+            if status.state == State::Connected && !self.has_stalled(turn, report, &taken.id)? {
+                return Ok(Step::Wait);
+            }
+            number += 1;
+        }
+        turn.beginnings += 1;
+        ensure!(
+            turn.beginnings <= MOST_BEGINNINGS,
+            "the pair or its target keeps changing; try again"
+        );
+        let snapshot = match node::take(&self.directory, node::snapshot_name(number)) {
+            Ok(snapshot) => snapshot,
+            Err(error) => {
+                let now = node::report(&self.directory)?.snapshots;
+                let was_second = now.iter().any(|it| node::number(it) == Some(number));
+                return if was_second {
+                    Ok(Step::Again)
+                } else {
+                    Err(error.context("cannot take a snapshot"))
+                };
+            }
+        };
+        // The snapshot has no write beyond this. And unless the volume was replaced meanwhile, it has all
+        // that the standing found. The other node may also have used this number, and be done already.
+        let after = node::lineage(&self.directory, &earlier_tip)?;
+        if !after.has_all
+            || self.catalogue.reload(turn.store)?.last_number > self.catalogue.last_number
+        {
+            return node::release(&self.directory, &snapshot).map(|()| Step::Again);
+        }
+        let names = |all: &[&Record]| Vec::from_iter(all.iter().map(|it| it.plan.name.clone()));
+        let adopted = if turn.wish.adopts { names(&standing.rivals) } else { Vec::new() };
+        let base = standing.base(&self.catalogue, report, snapshot.size_bytes);
+        let is_dead = |it: &&Plan| {
+            let is_listed = snapshot_of(report, it).is_some_and(|it| !it.given_up || status.linked)
+                || report.copies.iter().any(|copy| it.kind == Kind::Copy && copy.id == it.source);
+            let would_know = status.state == State::Connected || it.node == status.node;
+            (would_know && !is_listed) || !send::is_viable(&self.catalogue, it)
+        };
+        let plan = Plan {
+            format: VERSION,
+            name: format!("{number:06}-{}", snapshot.id),
+            kind: Kind::Volume,
+            source: snapshot.id,
+            volume: status.volume.clone(),
+            node: status.node.clone(),
+            created_unix_seconds: snapshot.created_unix_seconds,
+            size_bytes: snapshot.size_bytes,
+            base: base.filter(|_| !turn.wish.is_full).map(|it| it.plan.name.clone()),
+            tip: after.tip,
+            follows: names(&standing.follows),
+            sets_aside: [names(&standing.sets_aside), adopted].concat(),
+            gives_up: self
+                .catalogue
+                .unfinished()
+                .filter(is_dead)
+                .map(|it| it.name.clone())
+                .collect(),
+            notes: snapshot
+                .flaw
+                .map(|it| format!("node {} said: {it}", status.node))
+                .into_iter()
+                .collect(),
+        };
+        if let Some(rival) = standing.rivals.last().filter(|_| !turn.wish.adopts) {
+            eprintln!(
+                "WARNING: backup {} may have writes that this one lacks, so both are kept.",
+                rival.plan.name
+            );
+        }
+        send::begin(turn.store, &plan).map(|()| Step::Again)
+    }
+
+    fn begin_copy(
+        &mut self,
+        turn: &mut Turn,
+        report: &Report,
+        standing: &Standing,
+    ) -> Result<Step> {
+        let sent = self.catalogue.of_kind(Kind::Copy);
+        let mut unsent = report.copies.iter().filter(|copy| {
+            let is_of_it = |it: &&Record| {
+                (&it.plan.source, it.plan.created_unix_seconds)
+                    == (&copy.id, copy.created_unix_seconds)
+            };
+            copy.is_unsettled() && !sent.iter().any(is_of_it)
+        });
+        let Some(copy) = unsent.clone().find(|it| it.complete) else {
+            if let Some(copy) = unsent.next() {
+                eprintln!(
+                    "WARNING: copy {} is not whole on this node yet, and goes with a later backup.",
+                    copy.id
+                );
+            }
+            return Ok(Step::Done);
+        };
+        let base =
+            standing.base(&self.catalogue, report, copy.size_bytes).filter(|_| copy.is_volume());
+        let name = format!("{:06}-copy-{}", self.catalogue.last_number, copy.id);
+        // It is the other side's to send, or was spoilt. The next backup gives it another name.
+        if self.catalogue.has_heard_of(&name) {
+            return Ok(Step::Done);
+        }
+        let flaws =
+            copy.partial.then(|| "it never arrived whole, and mixes older and newer blocks".into());
+        let plan = Plan {
+            format: VERSION,
+            name,
+            kind: Kind::Copy,
+            source: copy.id.clone(),
+            volume: report.status.volume.clone(),
+            node: report.status.node.clone(),
+            created_unix_seconds: copy.created_unix_seconds,
+            size_bytes: copy.size_bytes,
+            base: base.map(|it| it.plan.name.clone()),
+            tip: Vec::new(),
+            follows: Vec::new(),
+            sets_aside: Vec::new(),
+            gives_up: Vec::new(),
+            notes: [copy.describe()].into_iter().chain(flaws).collect(),
+        };
+        send::begin(turn.store, &plan).map(|()| Step::Again)
+    }
+
+    fn go_on(&mut self, turn: &mut Turn, report: &Report, plan: &Plan) -> Result<Step> {
+        if plan.node != report.status.node && !self.has_stalled(turn, report, &plan.folder())? {
+            return Ok(Step::Wait);
+        }
+        let base = plan.base.as_ref().and_then(|it| self.catalogue.get(it));
+        // Only a snapshot can be counted from, and the base is read that way too.
+        let has_base =
+            plan.kind == Kind::Volume && base.is_some_and(|it| has_source(report, &it.plan));
+        let files = if plan.kind == Kind::Volume { self.files()? } else { Vec::new() };
+        let (before, patience) = (turn.store.sent_bytes(), turn.store.patience);
+        if !turn.wish.is_now {
+            turn.store.patience = PATIENCE_ON_SCHEDULE;
+        }
+        let sent =
+            send::finish(turn.store, &self.catalogue, plan, (&self.directory, has_base), &files);
+        turn.store.patience = patience;
+        if let Err(error) = sent {
+            // A later snapshot may have that block again.
+            if let Some(snapshot) =
+                snapshot_of(report, plan).filter(|_| error.is::<send::Unreadable>())
+            {
+                node::release(&self.directory, snapshot)?;
+            }
+            if error.is::<Damaged>() {
+                bail!("{error}; if that lasts, run `twinvol backup run --full`");
+            }
+            // The other node has finished it too, and released a snapshot that was being read.
+            let is_whole = error.downcast_ref::<crate::store::Unusable>().is_none()
+                && self.catalogue.reload(turn.store).is_ok_and(|it| it.get(&plan.name).is_some());
+            if !is_whole {
+                return Err(error.context(format!(
+                    "backup {} is not whole, and goes on at the next try",
+                    plan.name
+                )));
+            }
+        }
+        eprintln!(
+            "Backup {} is whole; {} were sent.",
+            plan.name,
+            size(turn.store.sent_bytes() - before)
+        );
+        turn.is_granted |= plan.kind == Kind::Volume;
+        Ok(Step::Again)
+    }
+
+    /// Nothing has come into this folder for too long. If that is wrong, a backup is only sent twice.
+    fn has_stalled(&mut self, turn: &Turn, report: &Report, folder: &str) -> Result<bool> {
+        let limit = match (turn.wish.is_now, report.status.linked) {
+            (true, false) => return Ok(true),
+            (true, true) => STALL_IF_ASKED,
+            (false, _) => turn.settings.every.clamp(STALL_IF_ASKED, STALL_ON_SCHEDULE),
+        };
+        let known = self.watched.as_ref().filter(|it| it.0 == folder);
+        if known.is_some_and(|it| it.2.elapsed() < limit) {
+            return Ok(false);
+        }
+        let count = turn.store.list(folder)?.len();
+        if known.is_some_and(|it| it.1 == count) {
+            return Ok(true);
+        }
+        self.watched = Some((folder.into(), count, Instant::now()));
+        Ok(false)
+    }
+
+    /// Each head's snapshot stays, to count the next changes from.
+    fn release_needless(&self, report: &Report) -> Result<()> {
+        let heads = self.catalogue.heads().into_iter().map(|it| &it.plan);
+        let needed = Vec::from_iter(heads.chain(self.catalogue.unfinished()).chain(&self.latest));
+        let recent = since_last_backup(report, &self.catalogue);
+        for snapshot in &report.snapshots {
+            let is_recent = recent.iter().any(|it| it.id == snapshot.id);
+            let is_needless = match node::number(snapshot) {
+                // Its plan may be on its way.
+                Some(_) if is_recent && snapshot.node != report.status.node => false,
+                Some(_) => needed.iter().all(|it| it.source != snapshot.id),
+                None => node::restored_from(snapshot).is_some() && !is_recent,
+            };
+            if is_needless {
+                node::release(&self.directory, snapshot)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// None of them holds a secret.
+    fn files(&self) -> Result<Vec<(String, Vec<u8>)>> {
+        let mut files = Vec::new();
+        for (name, path) in self.directory.files_to_back_up() {
+            match std::fs::read(&path) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                read => files.push((
+                    name.into(),
+                    read.with_context(|| format!("cannot read {}", path.display()))?,
+                )),
+            }
+        }
+        Ok(files)
+    }
+
+    fn publish(&self, settings: &Settings, error: Option<&anyhow::Error>) {
+        let mut state = settings.state(&self.directory);
+        if let Some(plan) = &self.latest {
+            (state.newest, state.newest_unix_seconds) =
+                (Some(plan.name.clone()), Some(plan.created_unix_seconds));
+        }
+        state.error = error.map(|it| format!("{it:#}"));
+        if let Err(error) = tell(&self.directory, Some(state)) {
+            eprintln!("WARNING: {error:#}");
+        }
+    }
+}
+
+impl Settings {
+    /// What the node knows of the backups at this target.
+    pub fn state(&self, directory: &Directory) -> BackupReport {
+        let target = self.to.to_string();
+        let saved: Option<BackupReport> = directory.backup_file(BackupFile::State).ok().flatten();
+        let new =
+            BackupReport { target, set_unix_seconds: unix_time().as_secs(), ..Default::default() };
+        let state = saved.filter(|it| it.target == new.target).unwrap_or(new);
+        BackupReport { every_seconds: self.every.as_secs(), ..state }
+    }
+}
+
+/// Tells the daemon, for its health. One that is not running reads the file when it starts.
+pub fn tell(directory: &Directory, state: Option<BackupReport>) -> Result<()> {
+    let saved = directory.set_backup_file(BackupFile::State, state.as_ref());
+    let _it_may_be_stopped = client::ask(directory, &Query::Backups(state));
+    saved
+}
+
+/// A date in the future holds up no backup.
+fn is_due(latest: Option<&Plan>, every: Duration) -> bool {
+    latest.is_none_or(|it| {
+        unix_time().abs_diff(Duration::from_secs(it.created_unix_seconds)) >= every
+    })
+}
+
+fn poll(settings: &Settings) -> Duration {
+    (settings.every / 10).min(Duration::from_secs(60))
+}

@@ -1,0 +1,139 @@
+//! How a node's volume is related to the backups at its target.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use twinvol_admin::control::Lineage;
+use twinvol_admin::report::Report;
+use twinvol_admin::report::snapshots::SnapshotReport;
+use twinvol_history::WriteNumber;
+use twinvol_mirror::State;
+
+use super::node;
+use crate::catalogue::Catalogue;
+use crate::format::{Kind, Plan, Record};
+
+pub(super) struct Standing<'a> {
+    /// The latest backups all of whose writes the volume has. The newest comes first.
+    pub(super) follows: Vec<&'a Record>,
+    /// Heads that it lacks writes of: those that have been decided against, and the others.
+    pub(super) sets_aside: Vec<&'a Record>,
+    pub(super) rivals: Vec<&'a Record>,
+    /// Nothing shows that any of them is of this volume.
+    pub(super) is_stranger: bool,
+}
+
+pub(super) fn snapshot_of<'a>(report: &'a Report, plan: &Plan) -> Option<&'a SnapshotReport> {
+    let is_meant =
+        |it: &&SnapshotReport| it.id == plan.source && node::number(it) == Some(plan.number());
+    report.snapshots.iter().find(is_meant)
+}
+
+/// This node can read all of it.
+pub(super) fn has_source(report: &Report, plan: &Plan) -> bool {
+    match plan.kind {
+        Kind::Volume => snapshot_of(report, plan).is_some_and(|it| it.complete && !it.given_up),
+        Kind::Copy => report.copies.iter().any(|it| it.id == plan.source && it.complete),
+    }
+}
+
+/// The snapshots that were taken after the last whole backup's.
+pub(super) fn since_last_backup<'a>(
+    report: &'a Report,
+    catalogue: &Catalogue,
+) -> &'a [SnapshotReport] {
+    let whole = catalogue.of_kind(Kind::Volume).into_iter();
+    let whole =
+        BTreeSet::from_iter(whole.filter_map(|it| Some(&snapshot_of(report, &it.plan)?.id)));
+    report.snapshots.rsplit(|it| whole.contains(&it.id)).next().unwrap_or_default()
+}
+
+impl<'a> Standing<'a> {
+    pub(super) fn of(
+        catalogue: &'a Catalogue,
+        report: &Report,
+        lineage: impl Fn(&[WriteNumber]) -> Result<Lineage>,
+    ) -> Result<Standing<'a>> {
+        let status = &report.status;
+        // Both nodes have this one volume, so whatever else they know of has been decided against.
+        let is_agreed = status.state == State::Connected && status.backup_flaw.is_none();
+        let recent = since_last_backup(report, catalogue).iter();
+        let mut recent = recent.filter(|it| is_agreed || it.node == status.node);
+        let restored = recent.rfind(|it| node::restored_from(it).is_some());
+        let origin = restored.and_then(|it| catalogue.get(node::restored_from(it)?));
+
+        let heads = catalogue.heads();
+        let (mut next, mut seen) = (catalogue.ends(), BTreeSet::new());
+        let mut follows = Vec::from_iter(origin.filter(|it| it.plan.kind == Kind::Volume));
+        let mut is_stranger = !heads.is_empty() && restored.is_none();
+        while let Some(record @ Record { plan, .. }) = next.pop() {
+            if !seen.insert(&plan.name) {
+                continue;
+            }
+            let Lineage { has_all, has_any, .. } = lineage(&plan.tip)?;
+            is_stranger &= !has_any && snapshot_of(report, plan).is_none();
+            match has_all {
+                true => follows.push(record),
+                false => next.extend(plan.follows.iter().filter_map(|it| catalogue.get(it))),
+            }
+        }
+        let implied = catalogue.reach(follows.iter().flat_map(|it| &it.plan.follows), |_| true);
+        follows.retain(|it| !implied.contains(&it.plan.name));
+        follows.sort_by_key(|it| std::cmp::Reverse((it.plan.number(), &it.plan.name)));
+        follows.dedup_by_key(|it| &it.plan.name);
+        let is_lacked = |head: &&Record| follows.iter().all(|it| it.plan.name != head.plan.name);
+        let (sets_aside, rivals) = heads.into_iter().filter(is_lacked).partition(|it| {
+            restored.is_some() || (is_agreed && snapshot_of(report, &it.plan).is_some())
+        });
+        Ok(Standing { follows, sets_aside, rivals, is_stranger })
+    }
+
+    /// The other node has gone on, and this one has nothing of its own to save.
+    fn outrun_by(&self, Report { status, .. }: &Report) -> Option<&'a Record> {
+        let own = self.follows.first().map(|it| it.plan.number());
+        let is_passive =
+            status.backup_flaw.is_some() && status.changed_blocks == 0 && !status.promoted;
+        self.rivals.last().copied().filter(|it| is_passive && Some(it.plan.number()) >= own)
+    }
+
+    /// The backup whose age counts for this node.
+    pub(super) fn latest(&self, report: &Report) -> Option<&'a Record> {
+        self.outrun_by(report).filter(|_| !self.is_stranger).or(self.follows.first().copied())
+    }
+
+    pub(super) fn check_fit(&self, report: &Report, adopts: bool) -> Result<()> {
+        ensure!(
+            !report.status.outdated,
+            "this node's disk is an old one, so it sends no backup; run this on the other node"
+        );
+        ensure!(
+            !self.is_stranger || adopts,
+            "the target has the backups of another volume; give each pair a prefix of its own. If this \
+             pair replaces that one, run `twinvol restore` first, or pass --adopt to `twinvol backup run`"
+        );
+        match self.outrun_by(report) {
+            Some(Record { plan, .. }) if !adopts => anyhow::bail!(
+                "backup {} from node {} is newer than this node's volume, so nothing was sent; run this there",
+                plan.name,
+                plan.node
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// One whose snapshot is here if possible, since any other takes a reading of the whole source.
+    pub(super) fn base(
+        &self,
+        catalogue: &'a Catalogue,
+        report: &Report,
+        size_bytes: u64,
+    ) -> Option<&'a Record> {
+        let others = catalogue.of_kind(Kind::Volume).into_iter().rev();
+        let all = self.follows.iter().copied().chain(others);
+        let mut all = all.filter(|it| it.plan.size_bytes <= size_bytes);
+        let is_sound = |it: &&Record| catalogue.chain(&it.plan.name).is_ok();
+        let first = all.find(is_sound)?;
+        let mut near = self.follows.iter().copied().filter(|it| it.plan.size_bytes <= size_bytes);
+        near.find(|it| has_source(report, &it.plan) && is_sound(it)).or(Some(first))
+    }
+}

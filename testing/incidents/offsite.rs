@@ -1,0 +1,449 @@
+//! `twinvol backup` and `restore`, with a real S3 server behind a link, and with a folder.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Process, run, tied_command, wait_until};
+
+use crate::support::*;
+
+const YORK: &str = "s3://depots/york";
+
+fn dir(node: &Node) -> &str {
+    text(&node.settings.dir)
+}
+
+fn backup(arguments: &[&str]) -> Output {
+    run(tied_command(BINARY).arg("backup").args(arguments))
+}
+
+#[track_caller]
+fn send(node: &Node) -> String {
+    backup(&["run", dir(node)]).ok().trim().into()
+}
+
+/// Makes a folder both nodes' target.
+fn set_folder(pair: &Pair, options: &[&str]) -> (PathBuf, String) {
+    let folder = pair.scratch().join("head office");
+    let url = format!("file://{}", text(&folder));
+    for node in pair.nodes() {
+        backup(&[&["set", dir(node), "--to", &url], options].concat()).ok();
+    }
+    (folder, url)
+}
+
+fn set_york(office: &HeadOffice, pair: &Pair) {
+    for node in pair.nodes() {
+        run(&mut office.at_depot_as("york", &["backup", "set", dir(node), "--to", YORK])).ok();
+    }
+}
+
+fn send_to(office: &HeadOffice, node: &Node) -> Output {
+    run(&mut office.at_depot(&["backup", "run", dir(node)]))
+}
+
+#[track_caller]
+fn entries(list: Output) -> Vec<Value> {
+    serde_json::from_value(list.json()).unwrap()
+}
+
+#[track_caller]
+fn list(url: &str) -> Vec<Value> {
+    entries(backup(&["list", url, "--json"]))
+}
+
+fn each<'a>(entries: &'a [Value], field: &str) -> Vec<&'a str> {
+    entries.iter().map(|it| it[field].as_str().unwrap()).collect()
+}
+
+/// Data that does not compress.
+fn write_noise(node: &Node, mebibytes: Range<u64>) {
+    let (mut client, mut data) = (node.client(), vec![0; 1 << 20]);
+    for at in mebibytes {
+        fastrand::fill(&mut data);
+        client.write(at * MIB, &data).unwrap();
+    }
+}
+
+/// By the manual's recipe.
+#[track_caller]
+fn restore_by_hand(folder: &Path, name: &str) -> PathBuf {
+    let image = folder.with_file_name(format!("{name}.{}.img", fastrand::u64(..)));
+    let recipe = ["-c", HeadOffice::manuals("bash"), "restore.sh", name, text(&image)];
+    run(tied_command("bash").args(recipe).current_dir(folder)).ok();
+    image
+}
+
+#[track_caller]
+fn assert_equal(image: &Path, node: &Node) {
+    let export = image.with_extension("export");
+    node.run("export", &[text(&export)]).ok();
+    tool("qemu-img", &["compare", "-f", "raw", "-F", "raw", text(image), text(&export)]);
+}
+
+fn snapshot_names(node: &Node) -> Vec<String> {
+    each(&entries(node.run("snapshots", &["--json"])), "name")
+        .into_iter()
+        .map(String::from)
+        .collect()
+}
+
+#[test]
+fn a_burnt_depot_is_rebuilt_from_s3_with_a_key_that_cannot_delete_and_goes_on_with_changes() {
+    let (old, office) = (depot().size_bytes(4 * TIB).start(), HeadOffice::start());
+    set_york(&office, &old);
+    write_noise(&old.a, 64..72);
+    let mut record = Record::written(&old.a, (0..500).chain([4 * TIB / BLOCK - 1]));
+    send_to(&office, &old.a).ok();
+    let after_first = office.received_bytes();
+    record.write(&old.b, [3, 9000]);
+    record.trim(&old.b, 100..200);
+    let newest = send_to(&office, &old.b).ok();
+    assert!(after_first > 8 * MIB && office.received_bytes() - after_first < MIB / 4);
+    assert_eq!(snapshot_names(&old.a), ["offsite.000002"]);
+
+    let by_depot = ["backup", "prune", YORK, "--keep", "1"];
+    assert_mentions(&run(&mut office.at_depot_as("york", &by_depot)).refused(), "denies");
+    let first = format!("york/depots/york/sent/backups/{}.json.zst", newest.trim());
+    assert_mentions(&office.try_mc(&["rm", &first]).refused(), "denied");
+    assert_mentions(&office.backup(&["prune", YORK, "--keep", "1"]).ok(), "kept 1, and removed 1");
+    let log = fs::read_to_string(old.b.settings.dir.join("audit.log")).unwrap();
+    let keys =
+        ["key", "backup-key"].map(|it| fs::read_to_string(old.b.settings.dir.join(it)).unwrap());
+    drop(old);
+
+    let new = depot().size_bytes(4 * TIB).start();
+    set_york(&office, &new);
+    assert_mentions(&send_to(&office, &new.a).refused(), "another volume");
+    let restore = ["restore", dir(&new.a), "--from", YORK];
+    assert_mentions(&run(&mut office.at_depot(&restore)).refused(), "--yes");
+    run(office.at_depot(&restore).arg("--yes")).ok();
+    new.assert_level(&record);
+    let restored = new.a.settings.dir.join("restored").join(newest.trim());
+    let [old_log, settings, target] = ["audit.log", "twinvol.toml", "backup.toml"]
+        .map(|it| fs::read_to_string(restored.join(it)).unwrap());
+    assert!(log.starts_with(&old_log) && old_log.contains("offsite.000001"), "{old_log}");
+    assert!(settings.contains("trusted_keys") && target.contains(YORK));
+    assert_eq!(fs::read_dir(&restored).unwrap().count(), 3);
+    assert!(
+        keys[1].contains("a-secret")
+            && !target.contains("a-secret")
+            && !settings.contains(keys[0].trim())
+    );
+
+    record.write(&new.a, [4, 20_000]);
+    record.trim(&new.a, 300..310);
+    let before = office.received_bytes();
+    let next = send_to(&office, &new.b).ok();
+    assert!(office.received_bytes() - before < MIB / 4);
+    assert_eq!(snapshot_names(&new.a), ["offsite.000003"]);
+    office.backup(&["check", YORK]).ok();
+    let listed = entries(office.backup(&["list", YORK, "--json"]));
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it["current"] == true)), [false, true]);
+    let folder = new.scratch().join("copy");
+    office.mc(&["mirror", "hq/depots/york", text(&folder)]);
+    let image = restore_by_hand(&folder, next.trim());
+    record.assert_in_image(&image);
+    assert_equal(&image, &new.a);
+}
+
+#[test]
+fn a_backup_goes_on_after_either_end_is_killed_and_a_thin_link_breaks_and_sends_little_again() {
+    const DATA: u64 = 192;
+    let (pair, mut office) = (depot().start(), HeadOffice::start());
+    set_york(&office, &pair);
+    write_noise(&pair.a, 0..DATA);
+    office.link.queue("rate 400mbit burst 256kb latency 50ms");
+    let sender =
+        |office: &HeadOffice, node| Process::spawn(office.at_depot(&["backup", "run", dir(node)]));
+    let wait_for = |office: &HeadOffice, mebibytes| {
+        wait_until("more has arrived", || office.received_bytes() > mebibytes * MIB)
+    };
+    let first = sender(&office, &pair.a);
+    wait_for(&office, 100);
+    drop(first);
+    pair.a.kill();
+    pair.b.wait_for("separated");
+    // The other node may have been late, on a busy machine, and the backup be whole.
+    let was_whole = !entries(office.backup(&["list", YORK, "--json"])).is_empty();
+    assert_eq!(office.backup(&["check", YORK]).succeeded(), was_whole);
+
+    let (mut second, before) = (sender(&office, &pair.b), office.received_bytes() / MIB);
+    wait_until("it goes on", || {
+        office.received_bytes() / MIB > before + 8 || second.exit_status().is_some()
+    });
+    office.link.cut();
+    let record = Record::written(&pair.b, 60_000..60_100);
+    office.link.heal();
+    assert!(second.wait(2 * PATIENCE).is_some_and(|it| it.success()));
+    assert!(office.received_bytes() < (DATA + 64) * MIB, "{}", office.received_bytes());
+
+    pair.a.start();
+    pair.assert_level(&record);
+    write_noise(&pair.b, 300..300 + DATA);
+    let (mut third, before) = (sender(&office, &pair.b), office.received_bytes() / MIB);
+    wait_for(&office, before + 100);
+    office.kill_server();
+    office.start_server();
+    // It gives up if the server takes too long over its start.
+    let has_succeeded = third.wait(2 * PATIENCE).unwrap().success();
+    (!has_succeeded).then(|| send_to(&office, &pair.b).ok());
+    assert!(office.received_bytes() < (before + DATA + 64) * MIB);
+
+    let new = depot().start();
+    run(&mut office.at_depot_as("york", &["restore", dir(&new.a), "--from", YORK, "--yes"])).ok();
+    let image = new.scratch().join("restored.img");
+    new.a.run("export", &[text(&image)]).ok();
+    assert_equal(&image, &pair.b);
+}
+
+#[test]
+fn a_store_that_refuses_or_is_away_gives_a_clear_error_and_an_alarm_and_stops_no_sale() {
+    let (fleet, mut office) = (Fleet::new(), HeadOffice::start());
+    let pair = fleet.enlist("york", depot().http());
+    let row = || fleet.run(&["status", "--timeout", "30s"]).stdout;
+    assert_mentions(&row(), "unset");
+    assert_mentions(&send_to(&office, &pair.a).refused(), "twinvol backup set");
+    let set = ["backup", "set", dir(&pair.a), "--every", "1s", "--to"];
+    assert_mentions(&run(office.at_depot(&set).arg(YORK)).refused(), "no credentials");
+    let unaddressed =
+        run(office.at_depot_as("york", &set).arg(YORK).env_remove("AWS_ENDPOINT_URL"));
+    assert_mentions(&unaddressed.refused(), "no endpoint");
+    assert_eq!(office.at_depot(&["backup", "list", YORK]).output().unwrap().status.code(), Some(1));
+
+    write_noise(&pair.a, 100..104);
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..100);
+    office.mc(&["mb", "hq/small"]);
+    office.mc(&["quota", "set", "hq/small", "--size", "1MiB"]);
+    for (user, target, cause) in [
+        ("nobody", YORK, "refuses these credentials"),
+        ("york", "s3://depots/hull", "denies"),
+        ("office", "s3://absent/york", "no such bucket"),
+        ("office", "s3://small/york", "the store is full"),
+    ] {
+        run(office.at_depot_as(user, &set).arg(target)).ok();
+        assert_mentions(&send_to(&office, &pair.a).refused(), cause);
+        load.assert_advancing();
+    }
+    load.finish(&mut record);
+    run(office.at_depot_as("york", &set).arg(YORK)).ok();
+    let mut wrong = office.at_depot_as("york", &["backup", "run", dir(&pair.a)]);
+    assert_mentions(
+        &run(wrong.env("AWS_SECRET_ACCESS_KEY", "wrong")).refused(),
+        "refuses these credentials",
+    );
+    office.kill_server();
+    let error = send_to(&office, &pair.a).refused();
+    assert!(error.contains("unreachable") && !error.contains("Signature"), "{error}");
+
+    pair.a.kill();
+    pair.a.start();
+    pair.assert_level(&record);
+    let health = pair.a.run("health", &[]);
+    assert!(health.code == Some(1) && health.stdout.contains("BACKUP_OLD"), "{health:?}");
+    let metrics = http_get(&pair.a, "/metrics");
+    assert!(
+        metrics.contains("id=\"BACKUP_OLD\",level=\"warn\"} 1")
+            && metrics.contains("twinvol_backup_age_seconds{")
+    );
+    ["never", "unreachable"].into_iter().for_each(|it| assert_mentions(&row(), it));
+
+    office.start_server();
+    set_york(&office, &pair);
+    let name = send_to(&office, &pair.a).ok();
+    let status = pair.a.status();
+    assert!(
+        status["backup"]["newest"] == name.trim()
+            && !status["findings"].to_string().contains("BACKUP_OLD")
+    );
+    assert!(!row().contains("never"));
+    assert_eq!(snapshot_names(&pair.a), ["offsite.000001"]);
+}
+
+#[test]
+fn the_first_backup_travels_on_a_disk_and_damage_at_the_store_is_found_and_mended() {
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    write_noise(&pair.a, 8..12);
+    let (disk, _) = set_folder(&pair, &[]);
+    let first = send(&pair.a);
+    backup(&["unset", dir(&pair.a)]).ok();
+    assert!(pair.a.status()["backup"].is_null());
+    office.mc(&["mirror", text(&disk), "hq/depots/york"]);
+    set_york(&office, &pair);
+    let mut record = Record::written(&pair.a, 0..10);
+    let second = send_to(&office, &pair.a).ok();
+    assert!(office.received_bytes() < MIB / 4);
+
+    let data = disk.join("sent/data").join(&first);
+    let pack = fs::read_dir(data)
+        .unwrap()
+        .flatten()
+        .max_by_key(|it| it.metadata().unwrap().len())
+        .unwrap();
+    let key = format!("hq/depots/york/sent/data/{first}/{}", pack.file_name().display());
+    let mut bytes = fs::read(pack.path()).unwrap();
+    bytes[1 << 20] ^= 1;
+    fs::write(pack.path(), bytes).unwrap();
+    record.write(&pair.a, [11]);
+    for (step, fault) in
+        [(&["cp", text(&pack.path()), &key][..], "is damaged"), (&["rm", &key], "is missing")]
+    {
+        office.mc(step);
+        let error = office.backup(&["check", YORK]).refused();
+        assert!(error.contains(fault) && error.contains(second.trim()), "{error}");
+        let restore =
+            run(&mut office.at_depot(&["restore", dir(&pair.a), "--from", YORK, "--yes"]));
+        assert_mentions(&restore.refused(), fault);
+        assert_mentions(
+            &office.backup(&["prune", YORK, "--keep", "1"]).refused(),
+            "nothing was pruned",
+        );
+        record.assert_on(&pair.a);
+    }
+    run(&mut office.at_depot(&["backup", "run", dir(&pair.a), "--full"])).ok();
+    office.backup(&["prune", YORK, "--keep", "1"]).ok();
+    assert_eq!(office.backup(&["check", YORK]).ok().lines().count(), 1);
+}
+
+#[test]
+fn both_sides_of_a_divergence_and_the_unsettled_copy_outlast_a_prune() {
+    let pair = depot().cuttable().start();
+    let (folder, url) = set_folder(&pair, &[]);
+    let mut of_a = Record::written(&pair.a, 0..50);
+    send(&pair.a);
+    let mut of_b = of_a.clone();
+    pair.separate();
+    of_a.write(&pair.a, 0..5);
+    let from_a = send(&pair.a);
+    assert_mentions(&backup(&["run", dir(&pair.b)]).refused(), "newer than this node's volume");
+    of_b.write(&pair.b, 3..8);
+    let from_b = send(&pair.b);
+    let refusal = pair.a.run("restore", &["--from", &url, "--yes"]).refused();
+    assert!(refusal.contains(&from_a) && refusal.contains(&from_b), "{refusal}");
+
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    send(&pair.b);
+    of_a.write(&pair.a, [60]);
+    let last = send(&pair.a);
+    backup(&["prune", &url, "--keep", "1"]).ok();
+    let listed = list(&url);
+    assert_eq!(each(&listed, "name"), [&from_b, &last]);
+    let copies =
+        Vec::from_iter(listed.iter().flat_map(|it| it["copies"].as_array().unwrap().clone()));
+    let [copy] = each(&copies, "name")[..] else { panic!("{listed:?}") };
+    assert!(copy.ends_with(copy_id(&copy_of(&pair.a, "b"))));
+    of_b.assert_in_image(&restore_by_hand(&folder, &from_b));
+    of_b.assert_in_image(&restore_by_hand(&folder, copy));
+    assert_eq!(snapshot_names(&pair.a).len(), 1);
+
+    let new = depot().start();
+    new.a.run("restore", &["--from", &url, "--yes"]).ok();
+    of_a.assert_on(&new.a);
+    new.a.run("restore", &["--from", &url, "--backup", copy, "--yes"]).ok();
+    of_b.assert_on(&new.a);
+}
+
+#[test]
+fn the_schedule_sends_each_backup_once_from_whichever_node_is_up_while_head_office_prunes() {
+    let pair = depot().start();
+    let (folder, url) = set_folder(&pair, &["--every", "1s"]);
+    write_noise(&pair.a, 8..12);
+    let mut record = Record::written(&pair.a, 0..10);
+    let [on_a, _on_b] = pair.nodes().map(|node| {
+        let mut command = tied_command(BINARY);
+        command.args(["backup", "schedule", dir(node)]);
+        Process::spawn(command)
+    });
+    let number = |entry: &Value| entry["name"].as_str().unwrap()[..6].parse::<u64>().unwrap();
+    let newest = || list(&url).last().map_or(0, number);
+    wait_until("there are three", || newest() >= 3);
+    let listed = list(&url);
+    let sent: u64 = listed.iter().map(|it| it["sent_bytes"].as_u64().unwrap()).sum();
+    assert!(
+        sent < 5 * MIB && listed.windows(2).all(|it| it[1]["base"] == it[0]["name"]),
+        "{listed:?}"
+    );
+
+    drop(on_a);
+    pair.a.kill();
+    record.write(&pair.b, 5..20);
+    let before = newest();
+    wait_until("b goes on", || {
+        backup(&["prune", &url, "--keep", "2"]).ok();
+        newest() >= before + 3
+    });
+    backup(&["unset", dir(&pair.b)]).ok();
+    backup(&["check", &url]).ok();
+    let last = list(&url).pop().unwrap();
+    assert!(last["node"] == "b" && last["sent_bytes"].as_u64().unwrap() < MIB, "{last}");
+    record.assert_in_image(&restore_by_hand(&folder, last["name"].as_str().unwrap()));
+}
+
+#[test]
+fn a_released_snapshot_a_grown_volume_and_an_older_restore_need_no_full_backup() {
+    let pair = depot().size_bytes(64 * MIB).start();
+    let (folder, url) = set_folder(&pair, &[]);
+    write_noise(&pair.a, 8..12);
+    let mut record = Record::written(&pair.a, 0..50);
+    let (first, at_first) = (send(&pair.a), record.clone());
+    pair.a.run("snapshot", &["offsite.7"]).ok();
+    pair.a.run("release", &["offsite.000001", "--yes"]).ok();
+    record.trim(&pair.a, 10..20);
+    record.write(&pair.a, [0, 15, 70]);
+    assert_equal(&restore_by_hand(&folder, &send(&pair.a)), &pair.a);
+    pair.a.run("grow", &["128MiB"]).ok();
+    record.write(&pair.a, [1, 30_000]);
+    assert_equal(&restore_by_hand(&folder, &send(&pair.b)), &pair.a);
+    let small = depot().size_bytes(64 * MIB).start();
+    assert_mentions(&small.a.run("restore", &["--from", &url, "--yes"]).refused(), "twinvol grow");
+
+    pair.a.run("restore", &["--from", &url, "--backup", &first, "--yes"]).ok();
+    at_first.assert_on(&pair.a);
+    assert_equal(&restore_by_hand(&folder, &send(&pair.a)), &pair.a);
+    let listed = list(&url);
+    assert!(listed[1..].iter().all(|it| it["sent_bytes"].as_u64().unwrap() < MIB), "{listed:?}");
+    record.assert_in_image(&restore_by_hand(
+        &folder,
+        listed[3]["copies"][0]["name"].as_str().unwrap(),
+    ));
+    assert_eq!(snapshot_names(&pair.a), ["offsite.7", "offsite.000004"]);
+    backup(&["check", &url]).ok();
+}
+
+#[test]
+fn a_folder_that_is_full_or_not_mounted_is_a_clear_error() {
+    let (pair, disk) = (depot().start(), Mount::in_memory(8 * MIB));
+    let url = format!("file://{}", text(&disk.join("york")));
+    backup(&["set", dir(&pair.a), "--to", &url]).ok();
+    write_noise(&pair.a, 0..12);
+    assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "no space left");
+    assert_eq!(list(&url), Vec::<Value>::new());
+    fs::remove_dir_all(disk.join("york")).unwrap();
+    assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "mounted");
+    assert!(!disk.join("york").exists());
+}
+
+/// Never make this archive again: it stands for what users have stored. It has a merged backup, and
+/// one on top of that with a trim.
+#[test]
+fn a_backup_of_format_1_is_checked_restored_continued_and_pruned() {
+    let pair = depot().size_bytes(16 * MIB).start();
+    let (folder, url) = set_folder(&pair, &[]);
+    let archive =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/incidents/old_formats/backup-1.tar.gz");
+    tool("tar", &["-xf", archive, "-C", text(&folder)]);
+    assert_eq!(backup(&["check", &url]).ok().lines().count(), 2);
+    pair.a.run("restore", &["--from", &url, "--yes"]).ok();
+    let wanted = [1, 2, 0, 3, 0].map(|byte| [byte; 4096]).concat();
+    assert_eq!(pair.a.client().read(0, 5 * 4096).unwrap(), wanted);
+    assert_equal(&restore_by_hand(&folder, each(&list(&url), "name")[1]), &pair.a);
+    let last = send(&pair.a);
+    assert_eq!(list(&url)[2]["sent_bytes"], 0);
+    backup(&["prune", &url, "--keep", "1"]).ok();
+    assert_equal(&restore_by_hand(&folder, &last), &pair.a);
+}
