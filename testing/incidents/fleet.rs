@@ -159,8 +159,8 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     assert_eq!(
         Vec::from_iter(last_rows.into_iter().map(|words| Vec::from_iter(words).join(" "))),
         [
-            "bath connected 0 B 0 shared a connected, b connected",
-            "york diverged 160 KiB 0 shared a diverged, b diverged"
+            "bath connected 0 B 0 shared unset a connected, b connected",
+            "york diverged 160 KiB 0 shared unset a diverged, b diverged"
         ]
     );
 }

@@ -1,0 +1,5 @@
+# The fleet's table has a column for backups
+
+- **What:** `fleet::the_endangered_come_first_and_each_bad_node_fails_alone` compares two rows of `fleet status` word for word.
+- **Why:** the table has gained the column `BACKUP`, before `NODES`.
+- **What replaces it:** the same comparison, with `unset` in that column. Nothing else in the test has changed.
