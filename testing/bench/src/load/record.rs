@@ -176,6 +176,22 @@ impl Timings {
         reaching.map(|(_, wait)| wait).max().unwrap_or_default()
     }
 
+    /// For how much of `window` some request was in a wait of over `long`.
+    pub(crate) fn time_in_waits(&self, long: Duration, window: Range<Duration>) -> Duration {
+        let waits = self
+            .due_in(Duration::ZERO..window.end)
+            .map(|(due, sample)| (due, Duration::from_micros(sample.latency_micros.into())));
+        let mut waits = Vec::from_iter(waits.filter(|(_, wait)| *wait > long));
+        waits.sort_unstable();
+        let (mut total, mut counted_until) = (Duration::ZERO, window.start);
+        for (due, wait) in waits {
+            let end = (due + wait).min(window.end);
+            total += end.saturating_sub(due.max(counted_until));
+            counted_until = counted_until.max(end);
+        }
+        total
+    }
+
     pub(crate) fn answered_in(&self, window: Range<Duration>) -> usize {
         let wait = |sample: &Sample| Duration::from_micros(sample.latency_micros.into());
         let earlier = self.due_in(Duration::ZERO..window.end);
@@ -209,6 +225,7 @@ mod tests {
         assert_eq!(record.latency(ms(2000)..ms(9000)).max, 1000.0);
         assert_eq!(record.longest_wait(ms(1990)..ms(2100)), ms(501));
         assert_eq!(record.longest_wait(ms(2002)..ms(2100)), ms(1));
+        assert_eq!(record.time_in_waits(ms(100), ms(1600)..ms(3000)), ms(401));
         assert_eq!(record.lateness().max, 500_000.0);
     }
 }

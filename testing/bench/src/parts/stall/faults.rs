@@ -36,6 +36,7 @@ pub(crate) enum Case {
     Loss1,
     Loss5,
     Loss20,
+    Loss30,
     /// 100 kB/s
     Trickle,
     /// 100 Mbit/s
@@ -75,8 +76,10 @@ impl Case {
             OwnDiskHangs => Some(writer),
             _ => None,
         };
-        let has_single_packets =
-            matches!(self, Loss1 | Loss5 | Loss20 | Trickle | Narrow | Random | TwoWritersLoss);
+        let has_single_packets = matches!(
+            self,
+            Loss1 | Loss5 | Loss20 | Loss30 | Trickle | Narrow | Random | TwoWritersLoss
+        );
         Layout {
             has_long_timer,
             has_single_packets,
@@ -118,6 +121,7 @@ impl Case {
             Loss1 => hold(&|| link.lose(1), lasting),
             Loss5 | TwoWritersLoss => hold(&|| link.lose(5), lasting),
             Loss20 => hold(&|| link.lose(20), lasting),
+            Loss30 => hold(&|| link.lose(30), lasting),
             Trickle => hold(&|| link.narrow(100), lasting),
             Narrow => hold(&|| link.narrow(12_500), lasting),
             Random => {

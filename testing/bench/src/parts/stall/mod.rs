@@ -27,6 +27,7 @@ use crate::setup::{DEPOT_RATE, Subject};
 const WAIT: Measure = Lower("wait ms");
 const MEETING_WAIT: Measure = Lower("meeting ms");
 const QUIET_WAIT: Measure = Lower("before ms");
+const FROZEN: Measure = Lower("frozen %");
 const DONE: Measure = Higher("done %");
 const SPLITS: Measure = Lower("splits");
 const LONE_WRITES: Measure = Lower("on one disk");
@@ -37,6 +38,8 @@ const DIVERGED: Measure = Lower("diverged");
 /// Long enough for a node to find that it is the only writer.
 const WARM_UP: Duration = Duration::from_secs(3);
 const AFTERMATH: Duration = Duration::from_millis(300);
+/// The time in longer waits than this counts as frozen.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 const DONE_WINDOW: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -90,7 +93,8 @@ impl Case {
             Freeze | PeerDiskHangs => single(300.0),
             PeerDiskLimps => vec![(WAIT, 300.0)],
             OwnDiskHangs | TwoWritersCut => vec![(WAIT, 1000.0)],
-            Flaps | SlowFlaps | Blips | Loss1 | Loss5 | Loss20 | Trickle | Narrow | Random => {
+            Flaps | SlowFlaps | Blips | Loss1 | Loss5 | Loss20 | Loss30 | Trickle | Narrow
+            | Random => {
                 vec![(WAIT, 100.0), (DONE, 95.0)]
             }
             TwoWritersBlip => vec![(WAIT, 1000.0), (DIVERGED, 0.0)],
@@ -179,6 +183,8 @@ impl Trial<'_> {
         sheet.put(&row, WAIT, record.longest_wait(began..ended).as_secs_f64() * 1e3);
         sheet.put(&row, MEETING_WAIT, wait(ended..now()));
         sheet.put(&row, QUIET_WAIT, wait(began - WARM_UP / 3..began - AFTERMATH / 3));
+        let frozen_for = record.time_in_waits(LONG_WAIT, began..ended);
+        sheet.put(&row, FROZEN, 100.0 * frozen_for.div_duration_f64(ended - began));
         sheet.put(&row, DONE, least_done_percent(&record, began..ended));
         sheet.put(&row, SPLITS, entries.splits(writer).count() as f64);
         sheet.put(&row, LONE_WRITES, lone_writes as f64);
