@@ -15,7 +15,7 @@ Choosing where a write goes could end the link in five ways, so nothing could as
 | 1 | Take the log out of `Versions` | Done |
 | 2 | Make the route a value | Done |
 | 3 | Split the turn: the write path runs in each, and all else on an event or a timer | Done, but for [what is left](#what-is-left-of-the-turn) |
-| 4 | One rule for leaving a slow peer | To do |
+| 4 | One rule for leaving a slow peer | [Not done](leaving.md#one-debt) |
 | 5 | Put the dating of late writes behind one call | To do |
 | 6 | Split the daemon's event loop | Done |
 | 7 | Split the rest of `Versions`, a part at a time, before a feature touches it | To do |

@@ -51,4 +51,4 @@ The same mistake helps elsewhere. With the short patience, a jittery round trip 
 | If it crawled as the trial began | 12 | 6 |
 | **If it has crawled for the whole of the debt** | 12 | 1 |
 
-This is one more exception in a judge that has too many, and that is [to be replaced](owners.md#the-plan).
+This is one more exception in a judge that has too many. [Leaving a slow peer](leaving.md#one-debt) says why that stays.

@@ -135,6 +135,10 @@ impl Carriage {
         self.round_trip
     }
 
+    pub(super) fn arrived_at(&self) -> Duration {
+        self.arrived_at
+    }
+
     pub(crate) fn has_delivered_since(&self, time: Duration) -> bool {
         self.arrived_at > time
     }

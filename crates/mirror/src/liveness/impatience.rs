@@ -13,6 +13,7 @@
 use std::time::Duration;
 
 use super::carriage::Carriage;
+use super::long_waits::{LongWaits, Wait};
 use super::pace::Pace;
 use super::patience::{FAIR_BYTES_PER_SECOND, head_start, rounds};
 use super::periods::Periods;
@@ -44,7 +45,10 @@ const UNHEARD_PART: u32 = 4;
 pub(crate) struct Impatience {
     debts: Debts,
     limits: Limits,
+    long_waits: LongWaits,
     was_waiting: bool,
+    /// Of the write that was the oldest at the last look.
+    head_start: Duration,
     was_running_out: bool,
     looked_at: Duration,
     answered_at: Duration,
@@ -78,6 +82,13 @@ struct Limits {
     link: Duration,
     peer: Duration,
     without_leniency: Duration,
+    /// With the peer, had there been no long waits.
+    whole: Duration,
+    /// What a fair peer may add to a write.
+    fair_delay: Duration,
+    /// See [`Wait`].
+    sound: Duration,
+    distance: Duration,
 }
 
 /// The longest of late.
@@ -105,6 +116,8 @@ pub(crate) struct Turn {
     pub(crate) last_heard: Duration,
     pub(crate) has_link: bool,
     pub(crate) is_mirroring: bool,
+    /// The peer's clients may write again at any moment. Long waits then do not add up.
+    pub(crate) could_diverge: bool,
     /// The node has filled the link itself, to measure it, and asks no more of it than that trial does.
     pub(crate) rate_on_trial: Option<f64>,
 }
@@ -146,6 +159,7 @@ impl Impatience {
     /// The wait so far was this node's own doing.
     pub(crate) fn start_afresh(&mut self) {
         (self.debts, self.was_waiting) = Default::default();
+        self.long_waits.start_afresh();
     }
 
     pub(crate) fn link_up(&mut self) {
@@ -167,6 +181,8 @@ impl Impatience {
         self.set_limits(turn, periods, overslept, carriage.round_trip());
         self.pace.note(now, turn.writes.bytes, turn.is_mirroring);
         self.settle(turn, periods, elapsed - overslept, carriage);
+        self.long_waits.give_back(elapsed, turn.is_mirroring, turn.has_link);
+        self.relapses.note_clients(now, turn.writes.answered > 0 || turn.writes.is_busy);
         if turn.is_mirroring && self.debts.peer < self.limits.link / 2 {
             self.relapses.goes_well(elapsed);
         }
@@ -174,7 +190,9 @@ impl Impatience {
         let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
         let blames_link = *link.max(link_in_all) >= limits.link;
         let waiting = turn.writes.waiting?;
-        let is_over = blames_link || *peer.max(peer_in_all) >= limits.peer + head_start(waiting);
+        let is_over = blames_link
+            || self.has_waited_too_often()
+            || *peer.max(peer_in_all) >= limits.peer + head_start(waiting);
         is_over.then(|| match () {
             _ if !turn.has_link => Hindrance::Cut,
             _ if carriage.is_lossy(now) || carriage.has_gap() => Hindrance::LossyLink,
@@ -193,11 +211,24 @@ impl Impatience {
         let for_peer = (late_turn.max(late_commit) * PEERS_HICCUP)
             .max(self.usual.delay_after(turn) * SLOW_PEERS_HICCUP);
         let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
+        let ([link, peer], leniency) =
+            (self.long_waits.patience(periods), self.relapses.leniency());
+        let usual_commit = self.usual.commit.unwrap_or(turn.commit_time);
         self.limits = Limits {
-            link: periods.for_link().max(for_kernel) + distance,
-            peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer) + distance,
-            without_leniency: periods.for_peer().max(for_peer) + distance,
+            link: link.max(for_kernel) + distance,
+            peer: (peer * leniency).max(for_peer) + distance,
+            without_leniency: peer.max(for_peer) + distance,
+            whole: (periods.for_peer() * leniency).max(for_peer) + distance,
+            fair_delay: periods.for_link().max(for_kernel) + distance,
+            sound: (late_turn * PEERS_HICCUP)
+                .max(late_commit * KERNELS_HICCUP)
+                .max(usual_commit * SLOW_PEERS_HICCUP),
+            distance,
         };
+    }
+
+    fn has_waited_too_often(&self) -> bool {
+        self.long_waits.are_too_many() && !self.is_lenient()
     }
 
     fn settle(
@@ -246,9 +277,26 @@ impl Impatience {
 
         let bytes = writes.bytes + if carriage.is_full() { carried.bytes } else { 0 };
         let paid = fair_time(bytes) + writes.for_clients;
-        debts.peer = after(debts.peer, was_waiting, elapsed, paid).min(age);
+        let unpaid = after(debts.peer, was_waiting, elapsed, paid);
+        debts.peer = unpaid.min(age);
+        let head_start_before = std::mem::replace(
+            &mut self.head_start,
+            writes.waiting.map(head_start).unwrap_or_default(),
+        );
+        if turn.could_diverge {
+            self.long_waits.forgive();
+        }
+        self.long_waits.note(&Wait {
+            debt: debts.peer,
+            for_link: debts.link.max(debts.link_in_all),
+            silence: now.saturating_sub(turn.last_heard.min(carriage.arrived_at())),
+            is_lossy: carriage.is_lossy(now),
+            ended: unpaid - debts.peer,
+            sound: self.limits.sound,
+            allowance: self.limits.distance + head_start_before,
+        });
         let elapsed = if is_unheard { elapsed / UNHEARD_PART } else { elapsed };
-        let fair_delay = self.limits.link.max(self.commits.longest * PEERS_HICCUP);
+        let fair_delay = self.limits.fair_delay.max(self.commits.longest * PEERS_HICCUP);
         let mut earned = Duration::ZERO;
         if writes.answered > 0 {
             let since_answer = now.saturating_sub(std::mem::replace(&mut self.answered_at, now));
@@ -260,7 +308,14 @@ impl Impatience {
     }
 
     pub(crate) fn leave(&mut self, now: Duration, cause: Hindrance) {
-        self.relapses.add(now, cause);
+        let Debts { link_in_all, peer, peer_in_all, .. } = self.debts;
+        let rests_long = if cause == Hindrance::SlowPeer || self.has_waited_too_often() {
+            self.long_waits.leave_peer(peer.max(peer_in_all))
+        } else {
+            self.long_waits.leave_link(peer.max(link_in_all));
+            false
+        };
+        self.relapses.add(now, cause, rests_long);
         self.catches_up_until = now + self.debts.peer;
         self.start_afresh();
     }
@@ -268,13 +323,17 @@ impl Impatience {
     /// It will not leave any sooner, so a lease that it grants for this long costs it nothing.
     pub(crate) fn left(&self) -> Duration {
         let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
+        if self.has_waited_too_often() {
+            return Duration::ZERO;
+        }
         (limits.link.saturating_sub(*link.max(link_in_all)))
             .min(limits.peer.saturating_sub(*peer.max(peer_in_all)))
     }
 
     /// True once each time that half of its patience with the link is all that is left.
     pub(crate) fn begins_to_run_out(&mut self) -> bool {
-        let runs_out = self.was_waiting && self.left() <= self.limits.link / 2;
+        let runs_out =
+            self.was_waiting && self.left() <= self.limits.link.min(self.limits.peer) / 2;
         !std::mem::replace(&mut self.was_running_out, runs_out) && runs_out
     }
 
@@ -284,7 +343,7 @@ impl Impatience {
 
     /// How long the peer may stand still, as things are.
     pub(crate) fn for_peer(&self) -> Duration {
-        self.limits.peer
+        self.limits.whole
     }
 
     pub(crate) fn without_leniency(&self) -> Duration {

@@ -5,13 +5,15 @@
 //! a slow peer, with what `width` and `way_out` have measured, and `lag` when it only warns.
 //!
 //! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
-//! `carriage` and the clients' `pace`, and `relapses` when it tries again. `standstill` is the view of the
-//! node that it leaves, and `roll_call` covers the pauses that are too short for a guest to notice.
+//! `carriage` and the clients' `pace`. `long_waits` use up its patience, and `relapses` says when it tries
+//! again. `standstill` is the view of the node that it leaves, and `roll_call` covers the pauses
+//! that are too short for a guest to notice.
 
 mod carriage;
 mod impatience;
 mod lag;
 mod lease;
+mod long_waits;
 mod pace;
 mod patience;
 mod periods;

@@ -168,6 +168,9 @@ impl Periods {
         self.peer_patience.max(self.patience)
     }
 
+    /// Long waits take the patience down to this, and with the peer to [`Self::ASSUMED_FOR_PEER`].
+    pub(crate) const SHORT_FOR_LINK: Duration = Duration::from_millis(30);
+
     /// Of a node that does not say.
     pub(crate) const ASSUMED_FOR_PEER: Duration = Duration::from_millis(250);
 

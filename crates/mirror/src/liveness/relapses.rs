@@ -10,6 +10,9 @@ use crate::api::Hindrance;
 
 /// From one try to the next, at most. Mirroring is back within two seconds of a fault's end.
 const REST: Duration = Duration::from_millis(1400);
+/// A try beside a slow peer is a long wait itself. So once those have used up the patience, the node rests
+/// for this long, unless its clients pause for a usual rest.
+const LONG_REST: Duration = Duration::from_secs(10);
 const FREE_TRIES: u32 = 2;
 /// A try that has gone well for this long is followed by no rest.
 const GOOD_TRY: Duration = Duration::from_millis(280);
@@ -32,6 +35,8 @@ pub(super) struct Relapses {
     /// How many in a row were not for a cut, and when that is forgotten.
     worries: (u32, Duration),
     late_starts: u32,
+    long_rest_until: Duration,
+    clients_wrote_at: Duration,
 }
 
 impl Relapses {
@@ -50,6 +55,13 @@ impl Relapses {
 
     pub(super) fn is_resting(&self, now: Duration) -> bool {
         self.count_until > now + REST * FREE_TRIES
+            || now < self.long_rest_until.min(self.clients_wrote_at + REST)
+    }
+
+    pub(super) fn note_clients(&mut self, now: Duration, are_writing: bool) {
+        if are_writing {
+            self.clients_wrote_at = now;
+        }
     }
 
     pub(super) fn note_rest(&mut self) {
@@ -65,12 +77,16 @@ impl Relapses {
         self.has_rested && self.is_new_try()
     }
 
-    pub(super) fn add(&mut self, now: Duration, cause: Hindrance) {
+    pub(super) fn add(&mut self, now: Duration, cause: Hindrance, rests_long: bool) {
         self.count_until = self.count_until.clamp(now, now + REST * FREE_TRIES) + REST;
         self.late_starts += u32::from(cause == Hindrance::SlowPeer && self.is_new_try());
         if cause != Hindrance::Cut {
             let before = if now < self.worries.1 { self.worries.0 } else { 0 };
             self.worries = (before.saturating_add(1), now + WORRIES_FOR);
+        }
+        if rests_long {
+            self.long_rest_until = now + LONG_REST;
+            self.worries = (WORRYING, self.long_rest_until + WORRIES_FOR);
         }
     }
 

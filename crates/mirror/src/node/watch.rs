@@ -153,11 +153,9 @@ impl Node {
                 || self.lacks_lease());
         self.patience.has_recovered = !self.peer_is_slow();
         let (is_connected, periods) = (self.state_on_link() == State::Connected, self.periods());
-        let Parts { versions, out, writes, reads, hold, .. } = &mut self.parts;
+        let could_diverge = self.could_diverge();
+        let Parts { versions, out, writes, reads, .. } = &mut self.parts;
         let (now, session) = (out.now, self.phase.session());
-        let would_diverge = !hold.is_exclusive()
-            && self.memory.writers.may_include_theirs(now)
-            && session.is_some_and(|it| !it.is_diverged());
         reads.round_trip = self.carriage.round_trip();
         let distance = session.map(Session::round_trip).unwrap_or_default().max(reads.round_trip);
         let situation = Situation {
@@ -175,7 +173,7 @@ impl Node {
             // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
             is_own_fault: versions.ledger().empty || now <= self.timers.stalled_at,
             needs_peer: !can_serve_alone || session.is_some_and(Session::serves_through_peer),
-            excused_distance: distance * u32::from(would_diverge),
+            excused_distance: distance * u32::from(could_diverge),
         };
         self.memory.write_waits_since = situation.writes.waiting.map(|it| it.since);
         // It keeps the link until it may write alone. A new meeting would hold the writes up all over
@@ -252,6 +250,13 @@ impl Node {
             || self.impatience.link_is_behind()
             || self.is_putting_off_feed()
             || now >= self.timers.last_heard + periods.missed_heartbeats()
+    }
+
+    /// To leave now might make a divergence.
+    pub(super) fn could_diverge(&self) -> bool {
+        !self.parts.hold.is_exclusive()
+            && self.memory.writers.may_include_theirs(self.parts.out.now)
+            && self.phase.session().is_some_and(|it| !it.is_diverged())
     }
 
     fn can_serve_alone(&self) -> bool {

@@ -11,6 +11,7 @@ use crate::millis;
 /// These are about how long a node waits. `impatience` has the only writer's side of that.
 const ABOUT_WAITING: &[&str] = &[
     "patience::",
+    "long_waits::",
     "leases::a_read_waits_only_for_a_round_trip",
     "mirroring::a_peer_whose_disk_",
     "costs::a_mirrored_write_costs_one_round_trip",

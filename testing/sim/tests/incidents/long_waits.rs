@@ -1,0 +1,278 @@
+//! U12. With the shipped settings, a fault that lasts takes under a tenth of the only writer's time in
+//! waits of over 0.1 s, and one that is mild or short puts no write on one disk.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Config, Problem, RequestId, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{exclusive, has_problem, millis};
+
+const LONG_WAIT: Duration = Duration::from_millis(100);
+const FAULT_MILLIS: u64 = 20_000;
+
+/// Up to `depth` sales are under way, and up to `at_once` begin every 4 ms.
+struct Till {
+    pair: Pair,
+    side: Side,
+    depth: usize,
+    at_once: usize,
+    open: Vec<(Duration, RequestId)>,
+    sales: u32,
+    /// For how long some sale was in a long wait, and until when that has been counted.
+    frozen_for: Duration,
+    counted_until: Duration,
+}
+
+/// Through the leader and the follower, of a shared volume and an exclusive one.
+fn each_till() -> impl Iterator<Item = Till> {
+    let shared = |seed| Setup::new(seed, Layout::dense(32));
+    let cases = [(shared(1), A, 1), (shared(2), B, 8), (exclusive(3), A, 8), (exclusive(4), B, 1)];
+    cases.into_iter().map(|(mut setup, side, depth)| {
+        let shipped = Config::default();
+        setup.config.patience = shipped.patience;
+        setup.config.peer_patience = shipped.peer_patience;
+        setup.lengthen_log(512);
+        let (open, sales, frozen_for, counted_until) = Default::default();
+        let pair = Pair::level_with(setup);
+        let mut till =
+            Till { pair, side, depth, at_once: 1, open, sales, frozen_for, counted_until };
+        till.sell(2000);
+        till
+    })
+}
+
+impl Till {
+    fn sell(&mut self, for_millis: u64) {
+        for _ in 0..for_millis / 4 {
+            for _ in 0..self.at_once.min(self.depth - self.open.len()) {
+                self.sales += 1;
+                let sale = self.pair.begin_write(self.side, self.sales % 30);
+                self.open.push((self.pair.now(), sale));
+            }
+            self.pair.run_for(millis(4));
+            let now = self.pair.now();
+            if let Some(&(began, _)) = self.open.first().filter(|it| now > it.0 + LONG_WAIT) {
+                self.frozen_for += now - began.max(self.counted_until);
+                self.counted_until = now;
+            }
+            let pair = &mut self.pair;
+            self.open.retain(|&(_, sale)| pair.take_outcome(sale).map(Result::unwrap).is_none());
+        }
+    }
+
+    fn hang_peers_disk(&mut self, for_millis: u64) {
+        self.pair.hang_disk(self.side.peer(), true);
+        self.sell(for_millis);
+        self.pair.hang_disk(self.side.peer(), false);
+    }
+
+    fn pause_peer(&mut self, for_millis: u64) {
+        self.pair.pause(self.side.peer(), true);
+        self.sell(for_millis);
+        self.pair.pause(self.side.peer(), false);
+    }
+
+    fn cut(&mut self, for_millis: u64) {
+        self.pair.cut_link();
+        self.sell(for_millis);
+        self.pair.heal_link();
+    }
+
+    fn separations(&self) -> u64 {
+        self.pair.status(self.side).counters.separations_total
+    }
+
+    #[track_caller]
+    fn sell_until_level(&mut self, within_millis: u64) {
+        let end = self.pair.now() + millis(within_millis);
+        while !self.pair.both_are(State::Connected) {
+            assert!(self.pair.now() < end, "{}: the pair is not level", self.side);
+            self.sell(4);
+        }
+    }
+}
+
+/// `ail` goes on for a part of the time, and is called again and again. Mirroring is back soon after `heal`.
+#[track_caller]
+fn is_hardly_frozen(case: &str, back_millis: u64, ail: impl Fn(&mut Till), heal: fn(&mut Till)) {
+    for mut till in each_till().skip(1).take(2) {
+        let (began, case) = (till.pair.now(), format!("{case}, {}, {}", till.side, till.depth));
+        while till.pair.now() < began + millis(FAULT_MILLIS) {
+            ail(&mut till);
+        }
+        let (frozen_for, time) = (till.frozen_for, till.pair.now() - began);
+        assert!(frozen_for < time / 10, "{case}: frozen for {frozen_for:?} of {time:?}");
+        heal(&mut till);
+        till.sell_until_level(back_millis);
+        till.pair.settle();
+    }
+}
+
+#[test]
+fn a_peer_with_a_slow_disk_hardly_freezes_the_only_writer() {
+    for latency in [50, 400] {
+        let ail = |till: &mut Till| {
+            till.pair.set_disk_latency(till.side.peer(), millis(latency));
+            till.sell(1000);
+        };
+        is_hardly_frozen(&format!("{latency} ms"), 13_000, ail, |till| {
+            till.pair.set_disk_latency(till.side.peer(), millis(1))
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_keeps_stalling_hardly_freezes_the_only_writer() {
+    keeps_stalling(Till::hang_peers_disk, [(200, 300), (400, 20)]);
+}
+
+#[test]
+fn a_peer_that_keeps_pausing_hardly_freezes_the_only_writer() {
+    keeps_stalling(Till::pause_peer, [(120, 20), (400, 1200)]);
+}
+
+fn keeps_stalling(stand_still: fn(&mut Till, u64), rhythms: [(u64, u64); 2]) {
+    for (stall, between) in rhythms {
+        let ail = |till: &mut Till| {
+            stand_still(till, stall);
+            till.sell(between);
+        };
+        is_hardly_frozen(&format!("{stall} ms, {between} ms"), 13_000, ail, |_| ());
+    }
+}
+
+#[test]
+fn a_narrow_link_hardly_freezes_the_only_writer() {
+    for per_block in [40, 500] {
+        let ail = |till: &mut Till| {
+            till.pair.set_link_time_per_block(millis(per_block));
+            till.sell(1000);
+        };
+        is_hardly_frozen(&format!("{per_block} ms"), 2000, ail, |till| {
+            till.pair.set_link_time_per_block(Duration::from_micros(30))
+        });
+    }
+}
+
+#[test]
+fn a_very_lossy_link_hardly_freezes_the_only_writer() {
+    let ail = |till: &mut Till| {
+        till.pair.lose_packets(30);
+        till.sell(1000);
+    };
+    is_hardly_frozen("30%", 2000, ail, |till| till.pair.lose_packets(0));
+}
+
+/// Before Linux 6.15, a lost packet can stop a connection for 200 ms, and the next for twice that.
+#[test]
+fn a_link_that_keeps_stalling_hardly_freezes_the_only_writer() {
+    for (stall, between) in [(400, 40), (600, 100)] {
+        let ail = |till: &mut Till| {
+            till.cut(stall);
+            till.sell(between);
+        };
+        is_hardly_frozen(&format!("{stall} ms, {between} ms"), 2000, ail, |_| ());
+    }
+}
+
+#[test]
+fn every_write_stays_mirrored_on_a_link_that_loses_one_packet_in_a_hundred() {
+    for mut till in each_till().skip(1).take(2) {
+        till.pair.lose_packets(1);
+        till.sell(FAULT_MILLIS);
+        assert_eq!(till.separations(), 0, "{}", till.side);
+    }
+}
+
+#[test]
+fn every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_now_and_then() {
+    for mut till in each_till().skip(1).take(2) {
+        for _ in 0..12 {
+            till.cut(208);
+            till.sell(500);
+        }
+        assert_eq!(till.separations(), 0, "{}", till.side);
+    }
+}
+
+/// Each stall leaves a backlog, and the peer then takes that at the full rate.
+#[test]
+fn a_peer_that_catches_up_after_each_stall_is_left_too() {
+    let mut till = each_till().next().unwrap();
+    (till.depth, till.at_once) = (usize::MAX, 4);
+    till.sell(1200);
+    while till.separations() == 0 {
+        assert!(till.frozen_for < millis(1700), "it stays");
+        till.hang_peers_disk(200);
+        till.sell(300);
+    }
+}
+
+#[test]
+fn every_write_stays_mirrored_through_a_hiccup_of_half_a_second_now_and_then() {
+    for hiccup in [Till::hang_peers_disk, Till::pause_peer, Till::cut] {
+        for mut till in each_till().step_by(3) {
+            for between in [10_000, 500] {
+                hiccup(&mut till, 500);
+                till.sell(between);
+            }
+            assert_eq!(till.separations(), 0, "{}", till.side);
+        }
+    }
+}
+
+#[test]
+fn long_waits_do_not_add_up_while_the_peers_clients_may_write_again() {
+    for mut till in each_till().take(2) {
+        till.pair.write(till.side.peer(), 31);
+        till.sell(2500);
+        for _ in 0..10 {
+            till.hang_peers_disk(300);
+            till.sell(200);
+        }
+        assert_eq!(till.separations(), 0, "{}", till.side);
+    }
+}
+
+#[test]
+fn a_cut_takes_none_of_the_patience_with_a_peer_that_is_slow_to_rejoin() {
+    for mut till in each_till() {
+        till.cut(1000);
+        till.sell_until_level(2000);
+        till.hang_peers_disk(880);
+        till.sell(100);
+        assert_eq!(till.separations(), 1, "{}", till.side);
+    }
+}
+
+#[test]
+fn the_whole_patience_is_back_twenty_seconds_after_a_fault() {
+    for mut till in each_till().step_by(3) {
+        for _ in 0..5 {
+            till.hang_peers_disk(600);
+            till.cut(600);
+            till.sell(100);
+        }
+        till.sell_until_level(13_000);
+        till.sell(20_000);
+        let before = till.separations();
+        for hiccup in [Till::hang_peers_disk, Till::cut] {
+            hiccup(&mut till, 500);
+            till.sell(500);
+        }
+        assert_eq!(till.separations(), before, "{}", till.side);
+    }
+}
+
+#[test]
+fn a_slow_peer_catches_up_as_soon_as_the_sales_pause() {
+    for mut till in each_till() {
+        till.pair.set_disk_latency(till.side.peer(), millis(150));
+        till.sell(3000);
+        assert!(has_problem(&till.pair, till.side, Problem::PeerSlow), "{}", till.side);
+        let is_level = till.pair.run_until(millis(6000), |it| it.both_are(State::Connected));
+        assert!(is_level, "{}", till.side);
+    }
+}
