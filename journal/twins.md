@@ -60,7 +60,7 @@ So it costs 5 to 10%. The kernel merges most of the two flushes. Not tried: one 
 A disk that refuses to write over its bad sectors still fails.
 
 A twin is read only when its main file has failed, and by the daily scrub. Which sectors a file gets is the file system's choice. The files are reserved
-in steps of a MiB or more, so a block and its twin lie at least that far apart as a rule ([U51](bugs/U51-a-block-lies-beside-its-twin.md)), but nothing forces that ([U52](bugs/U52-one-stretch-over-two-files.md)).
+in steps of a MiB or more, so a block and its twin lie at least that far apart as a rule ([U51](bugs/U51-a-block-lies-beside-its-twin.md)), and one that does not is moved ([U52](bugs/U52-one-stretch-over-two-files.md)).
 
 The twins double the map, which is 0.1% to 0.3% of the data, and what the sweep writes of it. To keep a new node within 32 MiB, the shortest journal
 that is worth a dump went from 2 MiB to 512 KiB.

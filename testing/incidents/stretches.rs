@@ -1,11 +1,13 @@
 //! K20: one bad stretch of 1 MiB, anywhere in a node's files, costs at most the data in it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use twinvol_rig::{Node, Pair};
+use twinvol_rig::{Node, Pair, Side};
 
+use crate::failed_disk::with_data_in;
 use crate::support::*;
 
 /// Returns what it held.
@@ -125,4 +127,97 @@ fn a_node_starts_although_its_settings_or_its_key_are_ruined() {
         ruin(&pair.a.settings.dir.join(name), 0, 0);
         assert!(pair.a.try_start().is_ok(), "it does not start without {name}");
     }
+}
+
+/// Where each block of a file lies on its device, as `filefrag` says.
+fn sectors(path: &Path) -> BTreeMap<u64, u64> {
+    let listing = tool("filefrag", &["-e", "-b4096", text(path)]);
+    let extents = listing.lines().filter_map(|line| {
+        let numbers = line.split([':', '.']).filter(|it| !it.is_empty()).take(4);
+        let numbers: Vec<u64> = numbers.map(|it| it.trim().parse().ok()).collect::<Option<_>>()?;
+        let [_, first, last, place] = numbers[..] else { return None };
+        Some((first..=last).zip(place..))
+    });
+    extents.flatten().collect()
+}
+
+#[track_caller]
+fn assert_twins_lie_apart(node: &Node) {
+    let sectors = |name: &str| sectors(&data_dir(node).join(name));
+    for name in ["checkpoint-a", "checkpoint-b", "map"] {
+        let (main, twin) = (sectors(name), sectors(&format!("{name}-twin")));
+        let distances = main.iter().filter_map(|(at, it)| Some(it.abs_diff(*twin.get(at)?)));
+        let least = distances.min().unwrap();
+        assert!(least > MIB / BLOCK, "a block of {name} is {least} from its twin");
+    }
+    let (log, ring) = (sectors("log"), sectors("log-twin"));
+    let log = std::collections::BTreeSet::from_iter(log.into_values());
+    for (block, place) in &ring {
+        let near = log.range(place.saturating_sub(MIB / BLOCK)..=place + MIB / BLOCK).next();
+        assert!(near.is_none(), "block {block} of the ring is near the log");
+    }
+    let superblocks = sectors("blocks").into_values().take(2);
+    assert!(superblocks.into_iter().all(|it| it.abs_diff(ring[&0]) > MIB / BLOCK));
+}
+
+/// U52. First as the files grow, and then after a copy that has put each block right beside its twin.
+fn twins_lie_apart_on(disk: &Mount) {
+    let pair = with_data_in(depot(), Side::A, &disk.join("a"));
+    wait_for_twins(&pair);
+    let record = Record::written(&pair.a, 0..4000);
+    sweep(&pair.a);
+    pair.a.stop();
+    assert_twins_lie_apart(&pair.a);
+
+    let (data, original) = (disk.join("a"), pair.scratch().join("original"));
+    copy_dir(&data, &original);
+    for name in store_files() {
+        File::create(data.join(name)).unwrap();
+    }
+    let files = Vec::from_iter(store_files().map(|name| {
+        let to = File::options().write(true).open(data.join(name)).unwrap();
+        (fs::read(original.join(name)).unwrap(), to)
+    }));
+    let longest = files.iter().map(|it| it.0.len()).max().unwrap();
+    for offset in (0..longest).step_by(256 << 10) {
+        for (bytes, to) in files.iter().filter(|it| offset < it.0.len()) {
+            let piece = &bytes[offset..bytes.len().min(offset + (256 << 10))];
+            let mode = rustix::fs::FallocateFlags::empty();
+            rustix::fs::fallocate(to, mode, offset as u64, piece.len() as u64).unwrap();
+            to.write_all_at(piece, offset as u64).unwrap();
+        }
+    }
+    files.into_iter().for_each(|it| it.1.sync_all().unwrap());
+    pair.a.start();
+    pair.wait_for("connected");
+    pair.a.stop();
+    assert_twins_lie_apart(&pair.a);
+    let read = |name| fs::read(data.join(name)).unwrap();
+    assert!(read("map") == read("map-twin"), "a move has changed the map's twin");
+    pair.a.start();
+    record.assert_on(&pair.a);
+    assert_eq!(pair.a.count("damaged_blocks_total"), 0);
+}
+
+#[test]
+fn a_record_and_its_twin_lie_over_a_stretch_apart_on_ext4() {
+    twins_lie_apart_on(&Mount::small(400 * MIB));
+}
+
+/// It hands out a freed block again at once.
+#[test]
+fn a_record_and_its_twin_lie_over_a_stretch_apart_on_ext4_without_a_journal() {
+    let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
+    tool("mkfs.ext4", &["-q", "-b", "4096", "-O", "^has_journal", text(image.path()), "400M"]);
+    twins_lie_apart_on(&Mount::new(image.path()));
+}
+
+#[test]
+fn a_record_and_its_twin_lie_over_a_stretch_apart_on_xfs() {
+    twins_lie_apart_on(&Mount::small_xfs(400 * MIB));
+}
+
+#[test]
+fn a_record_and_its_twin_lie_over_a_stretch_apart_on_btrfs() {
+    twins_lie_apart_on(&Mount::small_btrfs(400 * MIB));
 }

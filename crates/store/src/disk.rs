@@ -10,6 +10,7 @@
 //! - Two syncs of `blocks` may run together, never more. Neither succeeds if a write that it covers
 //!   was dropped, unless the store was told of a failed sync first. The same goes for up to
 //!   [`LOG_WRITERS`] syncs and durable writes of each of [`File::LOGS`].
+//! - One bad stretch never takes both a block and its [twin](File::twin), nor a part of each of [`File::LOGS`].
 //!
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.
@@ -62,7 +63,7 @@ impl File {
     };
 
     /// The file that has each of this one's blocks again, at the same offset.
-    pub(crate) fn twin(self) -> Option<File> {
+    pub fn twin(self) -> Option<File> {
         match self {
             File::CheckpointA => Some(File::CheckpointATwin),
             File::CheckpointB => Some(File::CheckpointBTwin),

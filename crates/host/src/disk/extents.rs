@@ -1,5 +1,5 @@
 //! Which parts of a file share their space with another file, as after `cp --reflink` or a snapshot,
-//! and which are only reserved.
+//! which are only reserved, and where they lie.
 
 #![allow(unsafe_code)]
 
@@ -11,6 +11,8 @@ use rustix::ioctl::{Opcode, Updater, opcode};
 
 /// These are from `linux/fiemap.h`.
 const FS_IOC_FIEMAP: Opcode = opcode::read_write::<Header>(b'f', 11);
+/// Unknown, delayed, encoded or not aligned.
+const EXTENT_UNPLACED: u32 = 0x2 | 0x4 | 0x8 | 0x100;
 const EXTENT_UNWRITTEN: u32 = 0x800;
 const EXTENT_SHARED: u32 = 0x2000;
 const EXTENTS_PER_CALL: u32 = 256;
@@ -43,6 +45,13 @@ struct Map {
     extents: [Extent; EXTENTS_PER_CALL as usize],
 }
 
+/// Bytes of a file that lie in one piece, from there on.
+#[derive(Clone)]
+pub(super) struct Placed {
+    pub(super) bytes: Range<u64>,
+    pub(super) on_device: u64,
+}
+
 /// In order, and joined where they touch.
 pub fn shared_ranges(file: &File) -> io::Result<Vec<Range<u64>>> {
     ranges_with(EXTENT_SHARED, file, 0..u64::MAX)
@@ -58,25 +67,40 @@ pub(super) fn reserved_ranges(file: &File) -> io::Result<Vec<Range<u64>>> {
     ranges_with(EXTENT_UNWRITTEN, file, 0..u64::MAX)
 }
 
+/// Where these bytes lie, in order, as far as they have a place of their own.
+pub(super) fn placed_within(file: &File, bytes: Range<u64>) -> io::Result<Vec<Placed>> {
+    let mut found = Vec::new();
+    walk(file, bytes, |it, flags| found.extend((flags & EXTENT_UNPLACED == 0).then_some(it)))?;
+    Ok(found)
+}
+
 fn ranges_with(flag: u32, file: &File, bytes: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    let (mut found, Range { mut start, end }) = (Vec::<Range<u64>>::new(), bytes);
-    loop {
+    let mut found = Vec::<Range<u64>>::new();
+    walk(file, bytes, |Placed { bytes, .. }, flags| match found.last_mut() {
+        _ if flags & flag == 0 => {}
+        Some(last) if last.end == bytes.start => last.end = bytes.end,
+        _ => found.push(bytes),
+    })?;
+    Ok(found)
+}
+
+fn walk(file: &File, bytes: Range<u64>, mut visit: impl FnMut(Placed, u32)) -> io::Result<()> {
+    let Range { mut start, end } = bytes;
+    while start < end {
         let (length, extent_count) = (end - start, EXTENTS_PER_CALL);
         let header = Header { start, length, extent_count, ..Header::default() };
         let mut map = Map { header, extents: [Extent::default(); _] };
         // SAFETY: `Map` has the kernel's layout, and room for as many extents as its header says.
         unsafe { rustix::ioctl::ioctl(file, Updater::<FS_IOC_FIEMAP, _>::new(&mut map)) }?;
         for extent in &map.extents[..map.header.mapped_extents as usize] {
-            let range = extent.logical.max(start)..end.min(extent.logical + extent.length);
-            start = range.end;
-            match found.last_mut() {
-                _ if extent.flags & flag == 0 => {}
-                Some(last) if last.end == range.start => last.end = range.end,
-                _ => found.push(range),
-            }
+            let bytes = extent.logical.max(start)..end.min(extent.logical + extent.length);
+            let on_device = extent.physical + (bytes.start - extent.logical);
+            start = bytes.end;
+            visit(Placed { bytes, on_device }, extent.flags);
         }
-        if map.header.mapped_extents < EXTENTS_PER_CALL || start == end {
-            return Ok(found);
+        if map.header.mapped_extents < EXTENTS_PER_CALL {
+            break;
         }
     }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! An operation in progress. Short transfers and errors are judged here, whoever makes the call.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -96,6 +97,17 @@ impl Job {
         }
     }
 
+    pub(super) fn is_sync(&self) -> bool {
+        matches!(self.action, Action::Sync)
+    }
+
+    /// The bytes that it reserves, and whether the store has yet to use them.
+    pub(super) fn reserved(&self) -> Option<(Range<u64>, bool)> {
+        let Action::Allocate { mode, offset, bytes } = self.action else { return None };
+        let reserves = !mode.contains(FallocateFlags::PUNCH_HOLE);
+        reserves.then(|| (offset..offset + bytes, mode.is_empty()))
+    }
+
     pub(super) fn bytes(&self) -> usize {
         match &self.action {
             Action::Read { buffer, .. } | Action::Write { buffer, .. } => buffer.as_ref().len(),
@@ -161,7 +173,7 @@ impl Job {
     /// A sync that has failed may have dropped pages, and the next would not say so.
     fn may_try_again_after(&self, error: &io::Error) -> bool {
         Errno::from_io_error(error).is_some_and(|errno| PASSING_ERRORS.contains(&errno))
-            && !matches!(self.action, Action::Sync)
+            && !self.is_sync()
             && self.next_pause <= LAST_PAUSE
     }
 

@@ -8,7 +8,7 @@ use super::rig::Rig;
 use super::stretches::{BLOCKS, NEW, at_rest, lived_in, start_despite, survives_every_stretch};
 use crate::disk::{Disk, File, Op};
 use crate::entry::Address;
-use crate::{FORMAT, STRETCH_BLOCKS, Tuning};
+use crate::{BLOCK_BYTES, FORMAT, STRETCH_BLOCKS, Tuning, offset_of};
 
 fn copy(files: &[File], from: &Chaos, to: &mut Chaos) {
     files.iter().for_each(|&it| to.files[it as usize] = from.files[it as usize].clone());
@@ -102,25 +102,36 @@ fn a_stretch_may_run_from_the_logs_free_space_into_the_ring() {
     start_despite(rig.disk, (File::LogTwin, 1..50, Ruin::Errors), None, &rig.tuning);
 }
 
-/// Open: U52. The same neighbours, and the stretch takes both the last commits and their echoes.
+/// U53. A tool copies the files of a running store in the order of their names.
 #[test]
-#[should_panic = "Errors in LogTwin"]
-fn a_store_starts_although_one_stretch_takes_commits_and_their_echoes() {
-    let mut rig = lived_in(Tuning::default(), FORMAT);
-    rig.kill(true);
-    let (zones, end) = (&rig.store.contents.recent.zones, rig.store.commits.end.block);
-    rig.disk.unreadable.extend((end - 30..end).map(|it| zones.address(it).unwrap()));
-    start_despite(rig.disk, (File::LogTwin, 0..200, Ruin::Errors), None, &rig.tuning);
-}
-
-/// Open: U53. A tool copies the files of a running store in the order of their names.
-#[test]
-#[should_panic = "the copy has lost a block"]
-fn a_copy_is_whole_although_writes_came_between_the_log_and_its_twin() {
+fn a_copy_that_races_with_writes_is_what_a_bad_stretch_leaves_and_is_whole_without_its_twins() {
     let mut rig = at_rest();
-    let mut backup = rig.disk.clone();
+    let (mut raced, start) = (rig.disk.clone(), rig.store.commits.end.block);
     (0..2).for_each(|block| rig.write([(block, 5)]));
-    copy(&[File::LogTwin, File::Map, File::MapTwin], &rig.disk, &mut backup);
-    let found = Rig::open(backup, Tuning::tiny()).read(0..BLOCKS);
-    assert!(found.iter().all(|it| it.1.is_some()), "the copy has lost a block");
+    copy(&[File::LogTwin, File::Map, File::MapTwin], &rig.disk, &mut raced);
+
+    // Here both writes were answered, and the disk has then lost those sectors.
+    let mut damaged = rig.disk.clone();
+    for position in start..rig.store.commits.end.block {
+        let Address { file, block } = rig.store.contents.recent.zones.address(position).unwrap();
+        let read = Op::Read { file, offset: offset_of(block), bytes: BLOCK_BYTES };
+        let parts = vec![raced.run(read).unwrap()];
+        damaged.run(Op::Write { file, offset: offset_of(block), parts }).unwrap();
+    }
+    for file in File::ALL {
+        let bytes = raced.image(file).length as usize * BLOCK_BYTES;
+        let all =
+            |disk: &mut Chaos| (bytes > 0).then(|| disk.run(Op::Read { file, offset: 0, bytes }));
+        assert_eq!(raced.length(file), damaged.length(file));
+        assert!(all(&mut raced) == all(&mut damaged), "{file:?} tells the two apart");
+    }
+
+    // So it gives no older data unasked, and names exactly those blocks.
+    let mut copied = raced.clone();
+    let found = crate::recover_through(&mut copied, Some(rig.store.durable_commit())).unwrap();
+    let store = found.start(&mut copied, Tuning::tiny()).unwrap();
+    let found = Rig::with(copied, store, Tuning::tiny()).read(0..BLOCKS);
+    assert_eq!(found, Vec::from_iter((0..BLOCKS).map(|it| (it, (it >= 2).then_some(it + NEW)))));
+    copy(&File::TWINS, &Chaos::default(), &mut raced);
+    is_whole_without_its_twins(raced);
 }
