@@ -22,3 +22,10 @@ Each question is also sent from the node's own address. A linked standby asks ev
 ## Cost
 
 Two broadcasts from the standby every 2 s, and twice as many questions as before. A router with local proxy ARP answers the second kind for any address, which was [U70](U70-proxy-arp-keeps-the-service-down.md).
+
+## A standby's runner that restarts
+
+Since U70, such an answer counts only from the card whose questions the runner has heard. A runner that restarted had forgotten that card, and a seller whose daemon was down did not mark its questions. So the standby took over needlessly.
+
+The card is now kept in `/etc/twinvol/NAME.peer`, and a seller marks its questions with or without its daemon. Either alone leaves a case: a seller of 0.3.0 marks nothing then, and a standby's first runner has no file.
+Test: `a_runner_that_restarts_still_hears`, which also shows the silence without the file. It was not run on guests.

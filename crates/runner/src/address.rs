@@ -12,7 +12,6 @@ use std::io::Read;
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::str::FromStr;
-use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -30,19 +29,13 @@ use socket2::{Domain, Socket, Type};
 use twinvol_service::runner::{Probe, SELLERS_PROBE_INTERVAL};
 
 use crate::arp::{self, ARP, Card, Frame, Message, Standing};
+use crate::peers_card;
 
 /// A probe asks this many times, and waits this long for each answer.
 const QUESTIONS: u32 = 3;
 const ANSWER_TIME: Duration = Duration::from_millis(60);
 const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 const LONGEST_FRAME: usize = 64;
-
-/// That from which a [`Rival`] has last heard a message. It holds for the probes of every thread.
-static PEERS_CARD: Mutex<Option<Card>> = Mutex::new(None);
-
-fn peers_card() -> MutexGuard<'static, Option<Card>> {
-    PEERS_CARD.lock().expect("nothing panics with it")
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -80,10 +73,11 @@ impl Rival {
             let frame = Frame::parse(&bytes[..length]).filter(|it| it.target == self.ip);
             let told = frame.and_then(|it| Some((it.card, it.message?)));
             let Some((card, message)) = told.filter(|it| is_foreign(it.0)) else { continue };
-            *peers_card() = Some(card);
+            peers_card::set(card);
             match message {
                 Message::Sells(standing) => self.heard = Some((standing, began)),
                 Message::Reserves => self.reserved_at = Some(began),
+                Message::Holds => {}
             }
         }
     }
@@ -175,12 +169,12 @@ impl Address {
         }
     }
 
-    pub(crate) fn probe_telling(self, standing: Option<Standing>) -> Probe {
+    pub(crate) fn probe_telling(self, message: Option<Message>) -> Probe {
         let probe = || {
             let (mut socket, card) = self.open()?;
             socket.set_read_timeout(Some(ANSWER_TIME))?;
             for _ in 0..QUESTIONS {
-                self.ask(&socket, card, standing.map(Message::Sells))?;
+                self.ask(&socket, card, message)?;
                 let (asked, mut bytes) = (Instant::now(), [0; LONGEST_FRAME]);
                 while asked.elapsed() < ANSWER_TIME {
                     let frame =
@@ -199,7 +193,7 @@ impl Address {
         let may_be_a_proxys =
             frame.is_reply && !frame.target.is_unspecified() && frame.target != self.ip;
         frame.sender == self.ip
-            && (!may_be_a_proxys || *peers_card() == Some(frame.card))
+            && (!may_be_a_proxys || peers_card::get() == Some(frame.card))
             && is_foreign(frame.card)
     }
 
@@ -282,6 +276,7 @@ impl Address {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::sync::mpsc;
 
     use nix::sched::{CloneFlags, unshare};
@@ -332,8 +327,8 @@ mod tests {
     #[test]
     fn a_seller_is_heard_where_frames_from_no_address_are_dropped() {
         let _seller = beside_a_seller(|| {
-            if peers_card().is_none() {
-                ADDRESS.probe_telling(Some(STANDING));
+            if peers_card::get().is_none() {
+                ADDRESS.probe_telling(Some(Message::Sells(STANDING)));
             }
         });
         let mut rival = ADDRESS.rival().unwrap();
@@ -343,6 +338,34 @@ mod tests {
         }));
         assert!(comes_true(|| ADDRESS.probe() == Probe::Answers));
         assert_eq!("192.0.2.11/24".parse::<Address>().unwrap().probe(), Probe::Silent);
+    }
+
+    /// The seller's runner has fallen silent by the time that this one restarts.
+    #[test]
+    fn a_runner_that_restarts_still_hears_the_seller_where_frames_from_no_address_are_dropped() {
+        static HAS_BEEN_HEARD: AtomicBool = AtomicBool::new(false);
+        let _seller = beside_a_seller(|| {
+            if !HAS_BEEN_HEARD.load(Relaxed) {
+                ADDRESS.probe_telling(Message::of_seller(None));
+            }
+        });
+        let folder = tempfile::tempdir().unwrap();
+        let [kept, lost] = ["kept", "lost"].map(|it| folder.path().join(it));
+        peers_card::keep_in(kept.clone());
+        let mut rival = ADDRESS.rival().unwrap();
+        assert!(comes_true(|| {
+            rival.listen();
+            peers_card::read(&kept).is_some()
+        }));
+        assert_eq!(rival.standing(), None);
+        HAS_BEEN_HEARD.store(true, Relaxed);
+        // The first keeper goes on with its own file.
+        let copy = folder.path().join("copy");
+        std::fs::copy(kept, &copy).unwrap();
+        peers_card::keep_in(lost);
+        assert_eq!(ADDRESS.probe(), Probe::Silent);
+        peers_card::keep_in(copy);
+        assert!(comes_true(|| ADDRESS.probe() == Probe::Answers));
     }
 
     /// U70. The machine at the other end is a router with local proxy ARP, and nobody has the address.
@@ -365,7 +388,7 @@ mod tests {
 
     #[test]
     fn only_a_sellers_question_for_this_address_tells_a_seniority() {
-        let _seller = beside_a_seller(|| _ = ADDRESS.probe_telling(Some(STANDING)));
+        let _seller = beside_a_seller(|| _ = ADDRESS.probe_telling(Some(Message::Sells(STANDING))));
         let mut other = "192.0.2.11/24".parse::<Address>().unwrap().rival().unwrap();
         let mut rival = ADDRESS.rival().unwrap();
         assert!(comes_true(|| {

@@ -16,6 +16,7 @@ const FRAME_BYTES: usize = 42;
 const MARK: u8 = b'w';
 const SELLING: u8 = b'S';
 const STARTING: u8 = b's';
+const HOLDING: u8 = b'H';
 const RESERVING: u8 = b'R';
 /// It is followed by the milliseconds, as a big-endian `u64`, and by 1 if that seller is still starting.
 const PADDED_STANDING: [u8; 8] = *b"twinvol1";
@@ -35,6 +36,14 @@ pub(crate) enum Message {
     Sells(Standing),
     /// It is between two runs, and will start again.
     Reserves,
+    /// It has the address, and no daemon to tell it its standing.
+    Holds,
+}
+
+impl Message {
+    pub(crate) fn of_seller(standing: Option<Standing>) -> Option<Message> {
+        Some(standing.map_or(Message::Holds, Message::Sells))
+    }
 }
 
 /// Asks everybody who has `target`.
@@ -46,6 +55,7 @@ pub(crate) fn question(
 ) -> Vec<u8> {
     let (field, padding) = match message {
         None => (vec![0; 6], Vec::new()),
+        Some(Message::Holds) => (vec![MARK, HOLDING, 0, 0, 0, 0], Vec::new()),
         Some(Message::Reserves) => (vec![MARK, RESERVING, 0, 0, 0, 0], PADDED_RESERVATION.into()),
         Some(Message::Sells(Standing { seniority, is_starting })) => {
             // Too low a count never stops the wrong seller.
@@ -80,6 +90,7 @@ impl Frame {
         let is_reply = frame[20..22] != REQUEST;
         let message = match frame[32..38] {
             _ if is_reply => None,
+            [MARK, HOLDING, 0, 0, 0, 0] => Some(Message::Holds),
             [MARK, RESERVING, 0, 0, 0, 0] => Some(Message::Reserves),
             [MARK, kind @ (SELLING | STARTING), a, b, c, d] => {
                 Some(sells(u32::from_be_bytes([a, b, c, d]).into(), kind == STARTING))

@@ -123,6 +123,7 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
     units::guard(name, &[])?;
     units::reload()?;
     remove_file(&path)?;
+    go_on(remove_file(&Settings::path_of_peers_card(name)));
     plan.iter().for_each(|it| go_on(bare::protect(&it.mount, false)));
     Ok(plan.map(|it| it.units).unwrap_or_default())
 }

@@ -49,6 +49,10 @@ impl Settings {
         format!("/run/twinvol-service/{name}.json").into()
     }
 
+    pub(crate) fn path_of_peers_card(name: &str) -> PathBuf {
+        format!("{FOLDER}/{name}.peer").into()
+    }
+
     pub fn load(name: &str) -> Result<Settings> {
         Settings::read(&Settings::path(name))?
             .with_context(|| format!("{name} has no service; run `twinvol service set`"))
