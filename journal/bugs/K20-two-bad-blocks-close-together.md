@@ -1,6 +1,6 @@
 # K20: Two bad blocks in one frame or cell stop the start, or fail the disk
 
-Status: open in part, for the settings and the key
+Status: fixed
 Found by: a review of the known limits.
 
 ## How it showed
@@ -24,17 +24,19 @@ A running store also writes a new checkpoint each day, which replaces all that a
 Format 8 has all metadata twice, in other files, and writes each commit's records beside the commit: see [twins](../twins.md).
 A store takes it at its first meeting with a peer that reads it. More than one stretch is a dead disk, and `export --salvage` is still there for that.
 
-## What is left
+## The settings and the key
 
-Damage to `twinvol.toml` or `key` stops the start, and loses nothing. The node starts with any other small file ruined.
-Those two got no twin. Two small files of one directory are neighbours on the disk as a rule, so one stretch would take both.
-A second file with the key would get into backups that leave out `key`, and older settings could bring back a key that was revoked by hand.
-The memo's file has two places 1 MiB apart, and may be the right home for them.
+Two small files of one directory are neighbours on the disk as a rule, so a plain twin would go with its original. `key-spare` has both files twice, 1 MiB apart.
+Older settings could bring back a key that was revoked by hand. So a spare stands in only for a file that does not parse, and still has the length and the time that were recorded with it.
+A file that is edited and then ruined before any daemon has read it still stops the start, since nothing knows what it said.
+
+The memo's file was rejected as a home: its times show restores, so only a save may write it. So was the data disk, which leaves the depot for repairs, and must not take the key along.
 
 ## Tests
 
 In the store, `a_bad_stretch_at_any_place_of_any_file` and the rest of `stretches.rs`, and `a_store_with_twins_agrees_with_its_model`.
 In the simulator, `--with stretches`. With real processes, `a_lone_node_starts_and_has_all_but_the_data` and `the_last_sales_in_a_bad_stretch`.
+For the spare, `a_node_starts_although_its_settings_or_its_key_are_ruined`. As an expected failure its damage changed the files' times, which no bad sector does; it now leaves them.
 
 ## Cost
 

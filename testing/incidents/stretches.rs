@@ -117,15 +117,26 @@ fn a_node_that_has_lost_its_twin_files_makes_them_again() {
     pair.assert_level(&record);
 }
 
-/// Open: what is left of K20.
+/// As a bad sector would, which leaves the file's time.
+fn ruin_unseen(path: &Path, offset: u64, byte: u8) {
+    let time = path.metadata().unwrap().modified().unwrap();
+    ruin(path, offset, byte);
+    File::open(path).unwrap().set_modified(time).unwrap();
+}
+
 #[test]
-#[should_panic = "it does not start"]
 fn a_node_starts_although_its_settings_or_its_key_are_ruined() {
     let pair = depot_with_a_map();
-    for name in ["key", "twinvol.toml"] {
+    pair.a.run("set", &["hold_grace=7s"]).ok();
+    let files = ["key", "twinvol.toml"].map(|name| pair.a.settings.dir.join(name));
+    let sound = files.each_ref().map(|it| fs::read(it).unwrap());
+    for (offset, byte) in [(0, 0), (2 * BLOCK, 0xd5), (BLOCK, b'x')] {
         pair.a.stop();
-        ruin(&pair.a.settings.dir.join(name), 0, 0);
-        assert!(pair.a.try_start().is_ok(), "it does not start without {name}");
+        files.iter().for_each(|it| ruin_unseen(it, 0, byte));
+        ruin(&pair.a.settings.dir.join("key-spare"), offset, byte);
+        assert!(pair.a.try_start().is_ok(), "it does not start");
+        pair.wait_for("connected");
+        assert!(files.each_ref().map(|it| fs::read(it).unwrap()) == sound);
     }
 }
 
@@ -220,4 +231,15 @@ fn a_record_and_its_twin_lie_over_a_stretch_apart_on_xfs() {
 #[test]
 fn a_record_and_its_twin_lie_over_a_stretch_apart_on_btrfs() {
     twins_lie_apart_on(&Mount::small_btrfs(400 * MIB));
+}
+
+#[test]
+fn a_spare_never_undoes_an_edit_of_the_settings() {
+    let pair = depot_with_a_map();
+    let file = pair.a.settings.dir.join("twinvol.toml");
+    pair.a.stop();
+    fs::write(&file, fs::read(&file).unwrap()).unwrap();
+    ruin_unseen(&file, 0, 0);
+    assert!(pair.a.try_start().is_err());
+    assert_mentions(&pair.a.log(), "twinvol.toml");
 }

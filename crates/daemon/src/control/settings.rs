@@ -23,8 +23,11 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
     // Held throughout, or an older reading could be taken up after a newer one.
     let mut in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner);
     let directory = handle.directory.clone();
-    let read =
-        move || anyhow::Ok((directory.settings()?, directory.key()?, directory.invitation()));
+    let read = move || {
+        let found = (directory.settings()?, directory.key()?, directory.invitation());
+        directory.keep_spares();
+        anyhow::Ok(found)
+    };
     let (settings, key, invitation) = handle.apart.spawn("keys", read).wait()??;
     roster.replace(&key, &settings.operators)?;
     let door = invitation.map(|it| open_door(it, handle.clone(), roster.clone())).transpose()?;
