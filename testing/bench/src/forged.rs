@@ -143,6 +143,8 @@ impl Stopped {
     }
 }
 
+const UNTWINNED_FORMAT: u64 = 7;
+
 pub(crate) fn on_both(work: impl Fn(Side) -> Result<()> + Sync) -> Result<()> {
     let work = &work;
     thread::scope(|scope| {
@@ -150,9 +152,9 @@ pub(crate) fn on_both(work: impl Fn(Side) -> Result<()> + Sync) -> Result<()> {
     })
 }
 
-/// What a forged node reserves on its disk before any write: the map thrice, and two checkpoints.
+/// What a forged node reserves on its disk before any write: the map thrice, two checkpoints, and their twins.
 pub(crate) fn metadata_bytes(size_bytes: u64) -> u64 {
-    size_bytes / 256 + (size_bytes / 128).min(3 << 30)
+    2 * (size_bytes / 256 + (size_bytes / 128).min(3 << 30))
 }
 
 /// A running pair with that past, whose link is cut. Each node is expected to store `data_bytes` more.
@@ -202,6 +204,10 @@ pub(crate) fn forge(
     plan: impl Fn(Side, &Stopped) -> Result<Forgery> + Sync,
 ) -> Result<()> {
     let pair = &depot.pair;
+    let format = |node: &Node| node.status()["store_format"].as_u64();
+    // Or the conversion of a whole map would run beside the measurement.
+    let is_converted = || pair.nodes().into_iter().all(|it| format(it) != Some(UNTWINNED_FORMAT));
+    anyhow::ensure!(twinvol_rig::within(PATIENCE, is_converted), "the stores got no twins");
     pair.nodes().into_iter().for_each(Node::stop);
     on_both(|side| Stopped::open(&pair.node(side).settings.dir)?.forge(|it| plan(side, it)))?;
     pair.nodes().into_iter().for_each(Node::spawn);

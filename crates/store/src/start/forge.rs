@@ -16,9 +16,10 @@ use super::{Recovered, recover};
 use crate::contents::change::{Change, Written};
 use crate::contents::versions::Versions;
 use crate::contents::{Contents, Cursor};
-use crate::disk::{Disk, DiskError, File, Op};
+use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::entry::{Data, Location, SLOT_FILES, Slot, Units, narrow};
 use crate::format::{Checkpoint, RING_START, Superblock};
+use crate::log::echoes;
 use crate::map::block::read_now;
 use crate::opening::run_all;
 use crate::page::{self, Holder, Item, Packer};
@@ -105,7 +106,21 @@ impl Slots {
     }
 }
 
-/// Rewrites a stopped store, whose data must fit in memory.
+/// Does to each file's twin what is done to the file, if the store has twins.
+struct Twinned<'a>(&'a mut dyn Disk, bool);
+
+impl Disk for Twinned<'_> {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        self.0.length(file)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        op.for_twin().filter(|_| self.1).map(|it| self.0.run(it)).transpose()?;
+        self.0.run(op)
+    }
+}
+
+/// Rewrites a stopped store, whose data must fit in memory. It keeps its format.
 pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<(), OpenError> {
     let Recovered { contents: old, checkpoints, end, .. } = recover(disk)?;
     assert_eq!(old.parked.lots().len(), 0, "the store is forged already");
@@ -124,7 +139,13 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
     let number = checkpoints.superblock.checkpoint.number + 1;
     let checkpoint = Checkpoint { number, through: end, ..Checkpoint::default() };
     let superblock = Superblock { checkpoint, ..checkpoints.superblock };
-    let mut builder = Builder::new(disk, superblock, (*old.versions).clone(), tuning);
+    let (version, has_twins) = (superblock.version, superblock.has_twins());
+    if has_twins {
+        write_zeros(disk, File::LogTwin, 0..echoes::file_blocks(superblock.ring_blocks))?;
+        disk.run(Op::Sync { file: File::LogTwin })?;
+    }
+    let twinned = &mut Twinned(disk, has_twins);
+    let mut builder = Builder::new(twinned, superblock, (*old.versions).clone(), tuning);
     let (warm, homes) = (forgery.warm.len(), forgery.common.len());
     let mut slots = Slots {
         per_file: tuning.paging.file_slots.into(),
@@ -150,7 +171,7 @@ pub fn forge(disk: &mut dyn Disk, forgery: &Forgery, tuning: &Tuning) -> Result<
     writes.splice(..0, ends.into_iter().flatten().flat_map(|it| zeros(1).map(move |z| (it, z))));
 
     let free = contents.free[File::Blocks].ranges().next().filter(|_| forgery.is_log_warm);
-    let mut superblock = builder.finish()?;
+    let mut superblock = Superblock { version, ..builder.finish()? };
     if let Some(Range { start, end }) = free {
         let (offset, bytes) = (offset_of(start), offset_of(end - start));
         disk.run(Op::Reserve { file: File::Blocks, offset, bytes })?;
