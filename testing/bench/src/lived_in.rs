@@ -84,6 +84,7 @@ pub(crate) fn depot(
     })?;
     let (time, gib) = (now().as_secs(), bytes_of(log_blocks.into()) >> 30);
     eprintln!("{time:4} s: the pair is lived in, for {share:.2} of a lap of {gib} GiB");
+    std::thread::sleep(std::time::Duration::from_secs(subject.volume.rest));
     depot.warm_places = Some(places);
     Ok(depot)
 }

@@ -84,6 +84,9 @@ pub(crate) struct Volume {
     /// The most of a lap of the sweep that a lived-in volume is made for, if the disk has room
     #[arg(long, global = true, default_value_t = 1.0)]
     pub lap_share: f64,
+    /// Seconds for which the disk rests once a volume is lived in, since that takes gigabytes of writes
+    #[arg(long, global = true, default_value_t = 20)]
+    pub rest: u64,
 }
 
 /// One binary under test, and where to run it.

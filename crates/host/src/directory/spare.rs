@@ -22,7 +22,7 @@ use twinvol_store::BLOCK_BYTES;
 use super::keys::SecretKey;
 use super::settings::Settings;
 use super::{Directory, KEY, SETTINGS, SPARE};
-use crate::{log, text};
+use crate::text;
 
 const GAP_BYTES: usize = 1 << 20;
 
