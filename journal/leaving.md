@@ -21,6 +21,17 @@ Seconds in long waits, of 20, in the simulator. A follower has eight writes unde
 | 100 kB/s | 9.7 | 0.8 |
 | 30% loss | 11.6 | 0.8 |
 
+Real daemons on tmpfs, with debug builds on a busy machine, so these show only what happens. Each is one run of 20 s of `twinvol-bench stall --rate 3000`, made while the rule was still changing.
+
+| Fault | Frozen, with TCP's short timer | With its long one |
+|---|---|---|
+| 30% loss | 5.6% | 4.1 to 5.6% |
+| 100 kB/s | 5.7% | |
+| 100 Mbit/s, at 15,000 writes/s | 9.9% | |
+| The peer's disk limps | 7.7% | |
+| 1% loss | 0, and no split | 22%, and no split in four runs |
+| 5% loss | | 24%, and 20 splits |
+
 ## What was tried
 
 | Option | Result |
@@ -36,7 +47,9 @@ Seconds in long waits, of 20, in the simulator. A follower has eight writes unde
 | Count them only from 300 ms | The simulator's 30% loss took 4.1 s, in waits of many quick repairs. Those count from 80 ms again |
 | Ask the peer's disk for commits during a rest, and try once it is prompt | Not built. A disk that limps only under load would pass. The rest is 10 s, or ends when the clients pause |
 
-Three mistakes on the way. Two writers on a distant link parted, since one counted as the only writer between the other's rare sales; nothing now adds up for a minute after those. A wait was put down to the peer because the link had delivered a moment before the answer came. And a silence of one timer was forgotten while
+On a shared volume nothing adds up for a minute after the peer's clients have written, since a node counts as the only writer between their rare sales.
+
+Two mistakes on the way: a wait was put down to the peer because the link had delivered a moment before the answer came. And a silence of one timer was forgotten while
 the backlog shrank, so that 1% loss split a real pair nine times in 20 s.
 
 ## What it costs
@@ -49,7 +62,7 @@ the backlog shrank, so that 1% loss split a real pair nine times in 20 s.
 ## One debt
 
 The node keeps six debts: of the oldest write and of all together, for the link, for the only writer's peer, and for any node's peer. To see which could go, each mechanism
-was switched off in turn, and the scenarios about it were run.
+was switched off in turn ([the patch](../experiments/leaving-without.patch)), and the scenarios about it were run.
 
 | Without | What failed |
 |---|---|

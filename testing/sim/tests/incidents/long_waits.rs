@@ -236,6 +236,21 @@ fn long_waits_do_not_add_up_while_the_peers_clients_may_write_again() {
     }
 }
 
+/// U140. Between the rare sales of one, the other counts as the only writer.
+#[test]
+#[should_panic = "the pair splits"]
+fn two_writers_with_the_shipped_settings_do_not_diverge_on_a_longer_route() {
+    for mut till in each_till().take(2) {
+        till.depth = 1;
+        till.pair.reroute(millis(40));
+        for _ in 0..3 {
+            till.pair.write(till.side.peer(), 31);
+            till.sell(8000);
+        }
+        assert_eq!(till.separations(), 0, "the pair splits");
+    }
+}
+
 #[test]
 fn a_cut_takes_none_of_the_patience_with_a_peer_that_is_slow_to_rejoin() {
     for mut till in each_till() {
