@@ -96,25 +96,6 @@ pub(crate) fn bytes_wanted(contents: &Contents, tuning: &Tuning) -> u64 {
     2 * (TWINNED.map(bytes).iter().sum::<u64>() + ring)
 }
 
-/// For a store of format 7 that is starting. An earlier attempt may have left space in use, and a restore may
-/// have left another time's superblock.
-pub(crate) fn discard_twins(disk: &mut dyn Disk) -> Result<(), DiskError> {
-    for file in File::TWINS {
-        let bytes = disk.length(file)?.next_multiple_of(BLOCK_BYTES as u64);
-        if bytes == 0 {
-            continue;
-        }
-        let zero = write_durably(entry::TWIN_SUPERBLOCK, zeros(1).collect());
-        let steps = [Op::Punch { file, offset: 0, bytes }, Op::Sync { file }];
-        for op in (file == File::LogTwin).then_some(zero).into_iter().chain(steps) {
-            if let Err(error @ DiskError::Io(_)) = disk.run(op) {
-                return Err(error);
-            }
-        }
-    }
-    Ok(())
-}
-
 fn ring_steps(tuning: &Tuning) -> impl Iterator<Item = Op> {
     let (file, end) = (File::LogTwin, echoes::file_blocks(tuning.paging.echo_blocks));
     // A first write to fresh space would have to wait for the file system's journal.
@@ -128,6 +109,30 @@ fn ring_steps(tuning: &Tuning) -> impl Iterator<Item = Op> {
 }
 
 impl Twinning {
+    /// For a store of format 7 that is starting. A restore may have left another time's superblock, which goes
+    /// at once. An earlier attempt may have left as much space in use as the map takes, which goes while it runs.
+    pub(crate) fn discarding(disk: &mut dyn Disk) -> Result<Twinning, DiskError> {
+        let mut later = VecDeque::new();
+        for file in File::TWINS {
+            let bytes = disk.length(file)?.next_multiple_of(BLOCK_BYTES as u64);
+            if bytes == 0 {
+                continue;
+            }
+            let steps = [Op::Punch { file, offset: 0, bytes }, Op::Sync { file }];
+            if file != File::LogTwin {
+                later.extend(steps);
+                continue;
+            }
+            let zero = write_durably(entry::TWIN_SUPERBLOCK, zeros(1).collect());
+            for op in [zero].into_iter().chain(steps) {
+                if let Err(error @ DiskError::Io(_)) = disk.run(op) {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(Twinning { steps: later, ..Twinning::default() })
+    }
+
     /// Says whether another poll is due at once.
     pub(crate) fn poll(&mut self, now: Duration, parts: &mut Parts) -> bool {
         if self.is_busy || self.due.is_some_and(|due| now < due) {
