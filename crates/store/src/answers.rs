@@ -34,3 +34,12 @@ pub struct Totals {
     pub written_bytes: u64,
     pub dumps: u64,
 }
+
+/// How fetched blocks go to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Deposit,
+    Log,
+    /// The sweep is too far behind.
+    Later,
+}

@@ -45,6 +45,7 @@ impl Node {
     fn take_in(&mut self) {
         self.report_flaws();
         self.deliver_reads();
+        self.parts.versions.settle_deposits(self.parts.out.link.is_some());
         self.serve_peer().unwrap_or_else(|cause| self.lose_link(cause));
     }
 

@@ -72,6 +72,8 @@ pub(crate) struct Sweep {
     pub(crate) ordering: Ordering,
     /// Writes wait for what the sweep can free.
     pub(crate) is_awaited: bool,
+    /// Only a fetch does.
+    pub(crate) holds_up_fetch: bool,
     /// The file system is full.
     pub(crate) is_cramped: bool,
     visits: BTreeMap<VisitId, Visit>,
@@ -138,7 +140,7 @@ impl Sweep {
     }
 
     pub(crate) fn is_hurried(&self) -> bool {
-        self.is_awaited || self.pace.is_pressed()
+        self.is_awaited || self.holds_up_fetch || self.pace.is_pressed()
     }
 
     pub(crate) fn is_blind(&self) -> bool {

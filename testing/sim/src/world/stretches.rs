@@ -13,6 +13,12 @@ impl World {
         File::ALL.map(|file| self.machines[side].disk.pages_of(file))
     }
 
+    /// The places in `side`'s log that hold clients' data, or did until they were freed.
+    pub fn data_in_log(&self, side: Side) -> usize {
+        let pages = self.machines[side].disk.synced_pages();
+        pages.iter().filter(|(file, _, block)| *file == File::Log && block.is_some()).count()
+    }
+
     /// Ruins so many pages from `percent` of the way through a file, by its index in [`File::ALL`]. They then give
     /// errors, or else this byte. A node that is not at rest loses its power first. Returns whether it did.
     ///
