@@ -1,0 +1,8 @@
+# A full disk after a start that gives back twins
+
+**What.** `a_full_disk_keeps_a_sale_that_only_a_copy_has` now waits, after B's start from a backup, until its twins have been given back. Only then does it fill the disk.
+
+**Why.** That backup is of a store that was converting. Its twins used to be given back within the start, and now just after it ([U130](../bugs/U130-a-start-waits-for-a-half-made-twin.md)).
+The room that came free kept the disk from filling, so the test's own set-up failed.
+
+**What replaces it.** The same test, with every assertion and its seed unchanged.
