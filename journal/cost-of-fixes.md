@@ -124,4 +124,4 @@ The likely cause is that a mirrored write waits for three syncs on each node. Th
 | Even, p99, ms | 6.5 | 6.1 | 4.9 | 7.1 | 6.6 | 8.0 |
 | Saturated, writes/s | 35,596 | 35,010 | 32,427 | 31,781 | 28,714 | 29,841 |
 
-Two things are not explained. A killed peer now takes about 12 s longer to be level again, in every run. And in its first run 0.3.0 fell behind during the fetch, and never caught up.
+Two things are not explained. A killed peer now takes about 12 s longer to be level again, in every run: that turned out to be [U130](bugs/U130-a-start-waits-for-a-half-made-twin.md). And in its first run 0.3.0 fell behind during the fetch, and never caught up.

@@ -54,7 +54,7 @@ That was then built, as *deposits*. Their first step of growth was too large for
 | Beside 15,000 writes/s; three runs each, alternately | 129 (121), p99 11.5 ms | 131 (87), p99 12.1 ms |
 | Filling 3.8 GiB; one run and three | 766 | 711 (669) |
 
-**I expected them to shorten the clients' commits, and no run shows a gain.** All of these end before the sweep's second write begins. Deposits stay because they halve what a long resync writes, but no fill of over 15 s was timed with them.
+**I expected them to shorten the clients' commits, and no run shows a gain.** All of these end before the sweep's second write begins. No fill of over 15 s was timed with them. They were then taken out, and [came back](fetch-past-the-log.md) once a long resync had been run.
 
 ## What limits a resync under load now
 

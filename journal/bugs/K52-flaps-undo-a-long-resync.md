@@ -14,6 +14,7 @@ A long fetch made deposits, which count only once the sweep has entered them. Th
 ## Fix
 
 A resync goes through the log again, and G9 is as it was in 0.1.0. Only an import makes deposits. `experiments/resync-deposits.patch` has what was taken out.
+In 0.4.0 [they came back](../fetch-past-the-log.md), and outlast a cut.
 
 ## Test
 
