@@ -21,6 +21,12 @@ fn backup(arguments: &[&str]) -> Output {
 
 #[track_caller]
 fn send(node: &Node) -> String {
+    node.wait_for("connected");
+    send_alone(node)
+}
+
+#[track_caller]
+fn send_alone(node: &Node) -> String {
     backup(&["run", dir(node)]).ok().trim().into()
 }
 
@@ -41,6 +47,7 @@ fn set_york(office: &HeadOffice, pair: &Pair) {
 }
 
 fn send_to(office: &HeadOffice, node: &Node) -> Output {
+    node.wait_for("connected");
     run(&mut office.at_depot(&["backup", "run", dir(node)]))
 }
 
@@ -83,11 +90,11 @@ fn assert_equal(image: &Path, node: &Node) {
     tool("qemu-img", &["compare", "-f", "raw", "-F", "raw", text(image), text(&export)]);
 }
 
-fn snapshot_names(node: &Node) -> Vec<String> {
-    each(&entries(node.run("snapshots", &["--json"])), "name")
-        .into_iter()
-        .map(String::from)
-        .collect()
+#[track_caller]
+fn wait_for_snapshots(node: &Node, names: &[&str]) {
+    wait_until(&format!("the snapshots are {names:?}"), || {
+        each(&entries(node.run("snapshots", &["--json"])), "name") == names
+    });
 }
 
 #[test]
@@ -102,7 +109,7 @@ fn a_burnt_depot_is_rebuilt_from_s3_with_a_key_that_cannot_delete_and_goes_on_wi
     record.trim(&old.b, 100..200);
     let newest = send_to(&office, &old.b).ok();
     assert!(after_first > 8 * MIB && office.received_bytes() - after_first < MIB / 4);
-    assert_eq!(snapshot_names(&old.a), ["offsite.000002"]);
+    wait_for_snapshots(&old.a, &["offsite.000002"]);
 
     let by_depot = ["backup", "prune", YORK, "--keep", "1"];
     assert_mentions(&run(&mut office.at_depot_as("york", &by_depot)).refused(), "denies");
@@ -138,7 +145,7 @@ fn a_burnt_depot_is_rebuilt_from_s3_with_a_key_that_cannot_delete_and_goes_on_wi
     let before = office.received_bytes();
     let next = send_to(&office, &new.b).ok();
     assert!(office.received_bytes() - before < MIB / 4);
-    assert_eq!(snapshot_names(&new.a), ["offsite.000003"]);
+    wait_for_snapshots(&new.a, &["offsite.000003"]);
     office.backup(&["check", YORK]).ok();
     let listed = entries(office.backup(&["list", YORK, "--json"]));
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it["current"] == true)), [false, true]);
@@ -151,10 +158,11 @@ fn a_burnt_depot_is_rebuilt_from_s3_with_a_key_that_cannot_delete_and_goes_on_wi
 
 #[test]
 fn a_backup_goes_on_after_either_end_is_killed_and_a_thin_link_breaks_and_sends_little_again() {
-    const DATA: u64 = 192;
+    const DATA: u64 = 144;
     let (pair, mut office) = (depot().start(), HeadOffice::start());
     set_york(&office, &pair);
     write_noise(&pair.a, 0..DATA);
+    pair.wait_for("connected");
     office.link.queue("rate 400mbit burst 256kb latency 50ms");
     let sender =
         |office: &HeadOffice, node| Process::spawn(office.at_depot(&["backup", "run", dir(node)]));
@@ -182,7 +190,8 @@ fn a_backup_goes_on_after_either_end_is_killed_and_a_thin_link_breaks_and_sends_
 
     pair.a.start();
     pair.assert_level(&record);
-    write_noise(&pair.b, 300..300 + DATA);
+    write_noise(&pair.b, 0..DATA);
+    pair.wait_for("connected");
     let (mut third, before) = (sender(&office, &pair.b), office.received_bytes() / MIB);
     wait_for(&office, before + 100);
     office.kill_server();
@@ -259,8 +268,8 @@ fn a_store_that_refuses_or_is_away_gives_a_clear_error_and_an_alarm_and_stops_no
         status["backup"]["newest"] == name.trim()
             && !status["findings"].to_string().contains("BACKUP_OLD")
     );
-    assert!(!row().contains("never"));
-    assert_eq!(snapshot_names(&pair.a), ["offsite.000001"]);
+    wait_until("the fleet shows it", || !row().contains("never"));
+    wait_for_snapshots(&pair.a, &["offsite.000001"]);
 }
 
 #[test]
@@ -317,10 +326,10 @@ fn both_sides_of_a_divergence_and_the_unsettled_copy_outlast_a_prune() {
     let mut of_b = of_a.clone();
     pair.separate();
     of_a.write(&pair.a, 0..5);
-    let from_a = send(&pair.a);
+    let from_a = send_alone(&pair.a);
     assert_mentions(&backup(&["run", dir(&pair.b)]).refused(), "newer than this node's volume");
     of_b.write(&pair.b, 3..8);
-    let from_b = send(&pair.b);
+    let from_b = send_alone(&pair.b);
     let refusal = pair.a.run("restore", &["--from", &url, "--yes"]).refused();
     assert!(refusal.contains(&from_a) && refusal.contains(&from_b), "{refusal}");
 
@@ -339,7 +348,7 @@ fn both_sides_of_a_divergence_and_the_unsettled_copy_outlast_a_prune() {
     assert!(copy.ends_with(copy_id(&copy_of(&pair.a, "b"))));
     of_b.assert_in_image(&restore_by_hand(&folder, &from_b));
     of_b.assert_in_image(&restore_by_hand(&folder, copy));
-    assert_eq!(snapshot_names(&pair.a).len(), 1);
+    wait_for_snapshots(&pair.a, &["offsite.000005"]);
 
     let new = depot().start();
     new.a.run("restore", &["--from", &url, "--yes"]).ok();
@@ -354,6 +363,7 @@ fn the_schedule_sends_each_backup_once_from_whichever_node_is_up_while_head_offi
     let (folder, url) = set_folder(&pair, &["--every", "1s"]);
     write_noise(&pair.a, 8..12);
     let mut record = Record::written(&pair.a, 0..10);
+    pair.wait_for("connected");
     let [on_a, _on_b] = pair.nodes().map(|node| {
         let mut command = tied_command(BINARY);
         command.args(["backup", "schedule", dir(node)]);
@@ -396,6 +406,7 @@ fn a_released_snapshot_a_grown_volume_and_an_older_restore_need_no_full_backup()
     record.trim(&pair.a, 10..20);
     record.write(&pair.a, [0, 15, 70]);
     assert_equal(&restore_by_hand(&folder, &send(&pair.a)), &pair.a);
+    pair.wait_for("connected");
     pair.a.run("grow", &["128MiB"]).ok();
     record.write(&pair.a, [1, 30_000]);
     assert_equal(&restore_by_hand(&folder, &send(&pair.b)), &pair.a);
@@ -411,7 +422,7 @@ fn a_released_snapshot_a_grown_volume_and_an_older_restore_need_no_full_backup()
         &folder,
         listed[3]["copies"][0]["name"].as_str().unwrap(),
     ));
-    assert_eq!(snapshot_names(&pair.a), ["offsite.7", "offsite.000004"]);
+    wait_for_snapshots(&pair.a, &["offsite.7", "offsite.000004"]);
     backup(&["check", &url]).ok();
 }
 
@@ -426,6 +437,67 @@ fn a_folder_that_is_full_or_not_mounted_is_a_clear_error() {
     fs::remove_dir_all(disk.join("york")).unwrap();
     assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "mounted");
     assert!(!disk.join("york").exists());
+}
+
+/// MinIO cannot demand that a write creates, so this is the manual's other way.
+#[test]
+fn with_versioning_the_depots_key_destroys_nothing_and_twinvol_overwrites_nothing() {
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    office.mc(&["version", "enable", "hq/depots"]);
+    set_york(&office, &pair);
+    let mut name = String::new();
+    for block in 0..3 {
+        Record::written(&pair.a, [block]);
+        name = send_to(&office, &pair.a).ok();
+        office.backup(&["prune", YORK, "--keep", "1"]).ok();
+    }
+    // Only the lock's holder gets past a write that must create.
+    let junk = pair.a.config_file();
+    office.mc(&["cp", text(&junk), "hq/depots/york/kept/lock"]);
+    assert_mentions(&office.backup(&["prune", YORK, "--keep", "1"]).refused(), "--unlock");
+    office.backup(&["prune", YORK, "--keep", "1", "--unlock"]).ok();
+
+    let last = send_to(&office, &pair.a).ok();
+    let record = format!("depots/york/sent/backups/{}.json.zst", last.trim());
+    let forged = format!("york/depots/york/kept/backups/{}.000009.json.zst", name.trim());
+    office.try_mc(&["cp", text(&junk), &forged]).refused();
+    office.mc(&["cp", text(&junk), &format!("york/{record}")]);
+    office.try_mc(&["rm", "--versions", "--force", &format!("york/{record}")]).refused();
+    assert_mentions(&office.backup(&["check", YORK]).refused(), "is damaged");
+    office.mc(&["undo", &format!("hq/{record}")]);
+    assert_eq!(office.backup(&["check", YORK]).ok().lines().count(), 2);
+}
+
+#[test]
+fn two_nodes_that_are_asked_at_once_send_the_data_once() {
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    set_york(&office, &pair);
+    for round in 1..=4 {
+        write_noise(&pair.a, 0..8);
+        pair.wait_for("connected");
+        let senders =
+            pair.nodes().map(|it| Process::spawn(office.at_depot(&["backup", "run", dir(it)])));
+        assert!(senders.map(|mut it| it.wait(PATIENCE).unwrap().success()) == [true; 2]);
+        assert!((round * 8 * MIB..round * 9 * MIB).contains(&office.received_bytes()));
+    }
+}
+
+#[test]
+fn a_block_that_neither_disk_can_read_gives_no_backup_until_it_is_written_again() {
+    let pair = depot().start();
+    let (folder, url) = set_folder(&pair, &[]);
+    let mut record = Record::written(&pair.a, 0..8);
+    pair.wait_for("connected");
+    pair.nodes().into_iter().for_each(Node::stop);
+    pair.nodes().into_iter().for_each(|node| rot(node, &record, 3));
+    pair.start();
+    pair.wait_for("connected");
+    assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "unreadable");
+    assert_eq!(list(&url), Vec::<Value>::new());
+    record.write(&pair.a, [3]);
+    record.assert_in_image(&restore_by_hand(&folder, &send(&pair.a)));
+    backup(&["prune", &url, "--keep", "1"]).ok();
+    assert_eq!(fs::read_dir(folder.join("sent/begun")).unwrap().count(), 1);
 }
 
 /// Never make this archive again: it stands for what users have stored. It has a merged backup, and

@@ -48,9 +48,25 @@ impl Catalogue {
         Catalogue::default().reload(store)
     }
 
-    /// Reads only the records that are new. The order of the listings matters: whoever moves a backup
-    /// on writes the later folder before it deletes from the earlier.
+    /// Reads only the records that are new. A prune may run meanwhile, so a fault counts only if it stays.
     pub(crate) fn reload(&self, store: &Store) -> Result<Catalogue> {
+        let (mut found, mut earlier_faults) = (self.reload_once(store)?, Vec::new());
+        loop {
+            let plans = found.records().into_iter().map(|it| &it.plan);
+            let lost_bases =
+                plans.filter_map(|it| it.base.clone()).filter(|it| !found.all.contains_key(it));
+            let faults =
+                Vec::from_iter(lost_bases.chain(found.unreadable.values().map(|it| it.0.clone())));
+            if faults.is_empty() || faults == earlier_faults {
+                return Ok(found);
+            }
+            (found, earlier_faults) = (found.reload_once(store)?, faults);
+        }
+    }
+
+    /// The order of the listings matters: what is written later is listed later, and the marks come before
+    /// the records, which are deleted first.
+    fn reload_once(&self, store: &Store) -> Result<Catalogue> {
         let (begun, pruned) = (store.list(BEGUN)?, store.list(PRUNED)?);
         let records = [store.list(SENT_RECORDS)?, store.list(KEPT_RECORDS)?].concat();
         let names = |all: &[Object]| -> BTreeSet<String> {

@@ -241,7 +241,7 @@ pub(crate) fn key_of(folder: &str, contents: &[u8]) -> String {
 }
 
 pub(crate) fn compress(contents: &[u8]) -> Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), 3)?;
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
     encoder.include_checksum(true)?;
     encoder.set_pledged_src_size(Some(contents.len() as u64))?;
     encoder.write_all(contents)?;

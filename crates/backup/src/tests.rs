@@ -268,6 +268,28 @@ fn a_depot_that_begins_at_any_request_of_a_prune_is_either_refused_or_whole() {
     assert_eq!(outcomes, [("000002-x", false), ("000002-x", true), ("000003-x", true)].into());
 }
 
+/// It would otherwise take the chain for broken, and send everything again.
+#[test]
+fn a_depot_that_reads_the_records_across_a_prune_sees_no_damage() {
+    let start = World::line([1, 2, 3, 4]);
+    prune(&start.store(), &keep("3")).unwrap();
+    for moment in 0..8 {
+        let (world, requests) = (start.fork(), AtomicUsize::new(0));
+        let office = world.store();
+        let store = world.store_with(move || {
+            if requests.fetch_add(1, Ordering::Relaxed) == moment {
+                prune(&office, &keep("1"))?;
+            }
+            Ok(())
+        });
+        let catalogue = Catalogue::load(&store).unwrap();
+        assert!(
+            catalogue.unreadable.is_empty() && catalogue.chain("000004-x").is_ok(),
+            "at {moment}"
+        );
+    }
+}
+
 #[test]
 fn each_damaged_or_missing_object_is_found_and_none_restores_wrongly_or_lets_a_prune_go_on() {
     let start = World::line([1, 2, 3]);

@@ -6,6 +6,7 @@ pub(crate) mod send;
 mod settings;
 mod standing;
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +20,7 @@ use twinvol_mirror::State;
 
 pub use self::node::note_restore;
 pub use self::settings::Settings;
-use self::standing::{Standing, has_source, since_last_backup, snapshot_of};
+use self::standing::{Standing, has_source, is_dead, since_last_backup, snapshot_of};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
 use crate::store::{Damaged, Store};
@@ -45,8 +46,8 @@ pub struct Wish {
 pub struct Depot {
     directory: Directory,
     catalogue: Catalogue,
-    /// Where the other node was last seen to be: in which folder, with how many objects, and since when.
-    watched: Option<(String, usize, Instant)>,
+    /// By the folders that the other node is filling: how many objects each has had, and since when.
+    watched: HashMap<String, (usize, Instant)>,
     /// The backup whose age counts for this node.
     latest: Option<Plan>,
 }
@@ -70,7 +71,7 @@ enum Step {
 
 impl Depot {
     pub fn new(directory: Directory) -> Depot {
-        Depot { directory, catalogue: Catalogue::default(), watched: None, latest: None }
+        Depot { directory, catalogue: Catalogue::default(), watched: HashMap::new(), latest: None }
     }
 
     /// Returns the name of the backup, once that and the unsettled copies are whole at the target.
@@ -91,22 +92,28 @@ impl Depot {
             if !is_known {
                 *self = Depot::new(self.directory.clone());
             }
+            let mut pause = poll(&settings);
             let is_idle = self.catalogue.begun.is_empty() && last_error.is_none();
             if !is_idle || is_due(self.latest.as_ref(), settings.every) {
-                let error = self.turn(&settings, Wish::default()).err().map(|it| format!("{it:#}"));
+                let error = self.turn(&settings, Wish::default()).err();
+                // Each such try leaves a part of a backup at the target.
+                if error.as_ref().is_some_and(|it| it.is::<send::Unreadable>()) {
+                    pause = settings.every;
+                }
+                let error = error.map(|it| format!("{it:#}"));
                 if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                     eprintln!("WARNING: no backup was sent: {error}");
                 }
                 last_error = error;
             }
-            std::thread::sleep(poll(&settings));
+            std::thread::sleep(pause);
         }
-        Ok(())
+        tell(&self.directory, None)
     }
 
     fn turn(&mut self, settings: &Settings, wish: Wish) -> Result<()> {
         let _one_at_a_time = self.directory.lock_backups(|| {
-            eprintln!("Waiting for the backup that this node is sending.");
+            wish.is_now.then(|| eprintln!("Waiting for the backup that this node is sending."));
         })?;
         let outcome = settings.open(&self.directory).and_then(|mut store| {
             self.catalogue = self.catalogue.reload(&store)?;
@@ -117,7 +124,11 @@ impl Depot {
                 match self.step(&mut turn)? {
                     Step::Again => {}
                     Step::Wait if wish.is_now => std::thread::sleep(Duration::from_millis(250)),
-                    Step::Wait | Step::Done => return Ok(()),
+                    Step::Wait => return Ok(()),
+                    Step::Done => {
+                        self.watched.clear();
+                        return Ok(());
+                    }
                 }
             }
         });
@@ -126,9 +137,9 @@ impl Depot {
     }
 
     fn step(&mut self, turn: &mut Turn) -> Result<Step> {
-        // In this order, so that each snapshot's plan is seen if it has been written.
-        let report = node::report(&self.directory)?;
+        // In this order, so that a level pair lists the snapshot of each plan.
         self.catalogue = self.catalogue.reload(turn.store)?;
+        let report = node::report(&self.directory)?;
         let (catalogue, directory) = (self.catalogue.clone(), self.directory.clone());
         let lineage = |tip: &[_]| node::lineage(&directory, tip);
         // Before the standing, so that whatever has these writes has those of all that it follows.
@@ -193,13 +204,28 @@ impl Depot {
         earlier_tip: Vec<twinvol_history::WriteNumber>,
     ) -> Result<Step> {
         let (status, mut number) = (&report.status, self.catalogue.last_number + 1);
+        // Unless this node has a side of its own to save, the other node's backup will do.
+        let is_one_volume =
+            status.state != State::Diverged && (status.linked || status.changed_blocks == 0);
+        let is_theirs = |it: &&Plan| {
+            it.kind == Kind::Volume
+                && it.node != status.node
+                && !is_dead(&self.catalogue, report, it)
+        };
+        for folder in
+            Vec::from_iter(self.catalogue.unfinished().filter(is_theirs).map(Plan::folder))
+        {
+            if is_one_volume && !turn.wish.is_full && !self.has_stalled(turn, report, &folder)? {
+                return Ok(Step::Wait);
+            }
+        }
         while let Some(taken) = report.snapshots.iter().find(|it| node::number(it) == Some(number))
         {
             if taken.node == status.node {
                 // A kill came before its plan.
                 return node::release(&self.directory, taken).map(|()| Step::Again);
             }
-            if status.state == State::Connected && !self.has_stalled(turn, report, &taken.id)? {
+            if is_one_volume && !self.has_stalled(turn, report, &taken.id)? {
                 return Ok(Step::Wait);
             }
             number += 1;
@@ -232,12 +258,7 @@ impl Depot {
         let names = |all: &[&Record]| Vec::from_iter(all.iter().map(|it| it.plan.name.clone()));
         let adopted = if turn.wish.adopts { names(&standing.rivals) } else { Vec::new() };
         let base = standing.base(&self.catalogue, report, snapshot.size_bytes);
-        let is_dead = |it: &&Plan| {
-            let is_listed = snapshot_of(report, it).is_some_and(|it| !it.given_up || status.linked)
-                || report.copies.iter().any(|copy| it.kind == Kind::Copy && copy.id == it.source);
-            let would_know = status.state == State::Connected || it.node == status.node;
-            (would_know && !is_listed) || !send::is_viable(&self.catalogue, it)
-        };
+        let dead = self.catalogue.unfinished().filter(|it| is_dead(&self.catalogue, report, it));
         let plan = Plan {
             format: VERSION,
             name: format!("{number:06}-{}", snapshot.id),
@@ -251,18 +272,14 @@ impl Depot {
             tip: after.tip,
             follows: names(&standing.follows),
             sets_aside: [names(&standing.sets_aside), adopted].concat(),
-            gives_up: self
-                .catalogue
-                .unfinished()
-                .filter(is_dead)
-                .map(|it| it.name.clone())
-                .collect(),
+            gives_up: dead.map(|it| it.name.clone()).collect(),
             notes: snapshot
                 .flaw
                 .map(|it| format!("node {} said: {it}", status.node))
                 .into_iter()
                 .collect(),
         };
+        plan.notes.iter().for_each(|note| eprintln!("WARNING: {note}."));
         if let Some(rival) = standing.rivals.last().filter(|_| !turn.wish.adopts) {
             eprintln!(
                 "WARNING: backup {} may have writes that this one lacks, so both are kept.",
@@ -375,15 +392,15 @@ impl Depot {
             (true, true) => STALL_IF_ASKED,
             (false, _) => turn.settings.every.clamp(STALL_IF_ASKED, STALL_ON_SCHEDULE),
         };
-        let known = self.watched.as_ref().filter(|it| it.0 == folder);
-        if known.is_some_and(|it| it.2.elapsed() < limit) {
+        let known = self.watched.get(folder);
+        if known.is_some_and(|it| it.1.elapsed() < limit) {
             return Ok(false);
         }
         let count = turn.store.list(folder)?.len();
-        if known.is_some_and(|it| it.1 == count) {
+        if known.is_some_and(|it| it.0 == count) {
             return Ok(true);
         }
-        self.watched = Some((folder.into(), count, Instant::now()));
+        self.watched.insert(folder.into(), (count, Instant::now()));
         Ok(false)
     }
 
@@ -423,7 +440,9 @@ impl Depot {
     }
 
     fn publish(&self, settings: &Settings, error: Option<&anyhow::Error>) {
-        let mut state = settings.state(&self.directory);
+        // They may have been changed or removed meanwhile.
+        let now = Settings::load(&self.directory).ok().filter(|it| it.to == settings.to);
+        let Some(mut state) = now.map(|it| it.state(&self.directory)) else { return };
         if let Some(plan) = &self.latest {
             (state.newest, state.newest_unix_seconds) =
                 (Some(plan.name.clone()), Some(plan.created_unix_seconds));

@@ -88,7 +88,7 @@ impl Source for Directory {
         let since = since.map(str::parse::<CopyId>).transpose()?;
         let since = since.map(|snapshot| Since { snapshot, announces: false });
         let (mut daemon, mut data) = (Connection::require(self)?, Vec::new());
-        let mut response = daemon.ask(&Query::Export { copy: Some(id.parse()?), since })?;
+        let mut response = daemon.ask(&Query::ExportGently { copy: id.parse()?, since })?;
         let blocks =
             |it: report::Range| it.offset / BLOCK as u64..(it.offset + it.length) / BLOCK as u64;
         loop {

@@ -7,9 +7,9 @@ use twinvol_admin::control::Lineage;
 use twinvol_admin::report::Report;
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_history::WriteNumber;
-use twinvol_mirror::State;
+use twinvol_mirror::{BackupFlaw, State};
 
-use super::node;
+use super::{node, send};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record};
 
@@ -37,6 +37,15 @@ pub(super) fn has_source(report: &Report, plan: &Plan) -> bool {
     }
 }
 
+/// Neither node can finish it.
+pub(super) fn is_dead(catalogue: &Catalogue, report: &Report, plan: &Plan) -> bool {
+    let status = &report.status;
+    let is_listed = snapshot_of(report, plan).is_some_and(|it| !it.given_up || status.linked)
+        || report.copies.iter().any(|it| plan.kind == Kind::Copy && it.id == plan.source);
+    let would_know = status.state == State::Connected || plan.node == status.node;
+    (would_know && !is_listed) || !send::is_viable(catalogue, plan)
+}
+
 /// The snapshots that were taken after the last whole backup's.
 pub(super) fn since_last_backup<'a>(
     report: &'a Report,
@@ -60,11 +69,11 @@ impl<'a> Standing<'a> {
         let recent = since_last_backup(report, catalogue).iter();
         let mut recent = recent.filter(|it| is_agreed || it.node == status.node);
         let restored = recent.rfind(|it| node::restored_from(it).is_some());
-        let origin = restored.and_then(|it| catalogue.get(node::restored_from(it)?));
+        let restored = restored.and_then(|it| catalogue.get(node::restored_from(it)?));
 
         let heads = catalogue.heads();
         let (mut next, mut seen) = (catalogue.ends(), BTreeSet::new());
-        let mut follows = Vec::from_iter(origin.filter(|it| it.plan.kind == Kind::Volume));
+        let mut follows = Vec::from_iter(restored.filter(|it| it.plan.kind == Kind::Volume));
         let mut is_stranger = !heads.is_empty() && restored.is_none();
         while let Some(record @ Record { plan, .. }) = next.pop() {
             if !seen.insert(&plan.name) {
@@ -105,6 +114,15 @@ impl<'a> Standing<'a> {
         ensure!(
             !report.status.outdated,
             "this node's disk is an old one, so it sends no backup; run this on the other node"
+        );
+        ensure!(
+            report.status.backup_flaw != Some(BackupFlaw::Behind) || adopts,
+            "{}, so nothing was sent; run this there",
+            BackupFlaw::Behind
+        );
+        ensure!(
+            report.status.lost_blocks == 0,
+            "some of the volume is unreadable, so it gives no whole backup; see `twinvol status`"
         );
         ensure!(
             !self.is_stranger || adopts,

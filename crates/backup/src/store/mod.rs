@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::s3::{Access, Key};
 
+const PATIENCE: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Target {
@@ -144,7 +146,7 @@ impl Store {
         Ok(Store {
             target: target.clone(),
             backend,
-            patience: Duration::from_secs(10),
+            patience: PATIENCE,
             bytes_per_second: None,
             next_byte: Instant::now().into(),
             sent_bytes: 0.into(),
@@ -189,7 +191,15 @@ impl Store {
     fn persist<T>(&self, verb: &str, request: impl Fn() -> Result<T>) -> Result<T> {
         let (mut first_failure, mut pause) = (None, Duration::from_millis(100));
         loop {
-            match request() {
+            let outcome = request();
+            // Or nothing would tell of it for as long as that.
+            if let (Err(error), None) = (&outcome, first_failure)
+                && error.is::<Passing>()
+                && self.patience > PATIENCE
+            {
+                eprintln!("WARNING: trying again, since {error}.");
+            }
+            match outcome {
                 Err(error)
                     if error.is::<Passing>()
                         && first_failure.get_or_insert_with(Instant::now).elapsed() + pause

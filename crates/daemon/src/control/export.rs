@@ -16,13 +16,25 @@ use crate::{Handle, Pending};
 /// How much of the map is asked for at a time.
 const SURVEY_BYTES: u64 = 1 << 30;
 const READ_BYTES: usize = 1 << 20;
-/// Enough to keep a disk busy, and few enough to leave clients their share of it.
-const READS_IN_FLIGHT: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Reads {
+    bytes: usize,
+    in_flight: usize,
+}
+
+impl Reads {
+    /// Enough to keep a disk busy, and few enough to leave clients their share of it.
+    pub(super) const FAST: Reads = Reads { bytes: READ_BYTES, in_flight: 8 };
+    /// A sale may wait behind all of them, on the disk and in the event loop.
+    pub(super) const GENTLE: Reads = Reads { bytes: 128 << 10, in_flight: 3 };
+}
 
 pub(super) fn send(
     handle: &Handle,
     copy: Option<CopyId>,
     since: Option<Since>,
+    reads: Reads,
     socket: &Socket,
 ) -> Result<()> {
     let report = handle.report()?;
@@ -52,7 +64,8 @@ pub(super) fn send(
         })
     };
     let mut sent = sized().and_then(|size_bytes| {
-        Transfer { handle, export, since, size_bytes, output, in_flight: VecDeque::new() }.run(flaw)
+        Transfer { handle, export, since, reads, size_bytes, output, in_flight: VecDeque::new() }
+            .run(flaw)
     });
     let has_gone =
         |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
@@ -82,6 +95,7 @@ struct Transfer<'a> {
     handle: &'a Handle,
     export: Export,
     since: Option<Since>,
+    reads: Reads,
     size_bytes: u64,
     output: BufWriter<&'a Socket>,
     /// Zeros need no read.
@@ -100,8 +114,8 @@ impl Transfer<'_> {
             })?;
         }
         self.survey(|it, range, is_zero| {
-            for piece in split(range, if is_zero { usize::MAX } else { READ_BYTES }) {
-                it.drain_to(READS_IN_FLIGHT - 1)?;
+            for piece in split(range, if is_zero { usize::MAX } else { it.reads.bytes }) {
+                it.drain_to(it.reads.in_flight - 1)?;
                 match is_zero {
                     true => it.in_flight.push_back((piece, None)),
                     false => it.read(piece)?,

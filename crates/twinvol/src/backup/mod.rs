@@ -7,7 +7,7 @@ mod restore;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use twinvol_backup::depot::{self, Depot, Settings, Wish};
 use twinvol_backup::store::{Key, Store, Target};
 use twinvol_host::directory::Directory;
@@ -20,8 +20,8 @@ use crate::args::Node;
 
 pub(crate) fn run(command: BackupCommand) -> Result<()> {
     match command {
-        BackupCommand::Set(args) => set(&args),
-        BackupCommand::Unset(node) => node.edit(unset),
+        BackupCommand::Set(args) => change(&args.node, "restart", |it| set(it, &args)),
+        BackupCommand::Unset(node) => change(&node, "stop", unset),
         BackupCommand::Run { node, full, adopt } => {
             let wish = Wish { is_now: true, is_full: full, adopts: adopt };
             say!("{}", sender(&node)?.run(wish)?);
@@ -47,43 +47,34 @@ fn sender(node: &Node) -> Result<Depot> {
     Ok(Depot::new(directory))
 }
 
-fn set(args: &args::Set) -> Result<()> {
-    let directory = args.node.directory();
-    let unit = service::unit(directory.path()).map(|it| it.replacen('@', "-backup@", 1));
-    // Only root can start it, and this process is about to become the node's user.
-    if let Some(unit) = unit.as_ref().filter(|_| is_root_under_systemd(&directory)) {
-        let mut again = Command::new(std::env::current_exe()?);
-        let status = again.args(std::env::args_os().skip(1)).env(STARTED_BY_ROOT, "1").status()?;
-        if !status.success() {
-            crate::exit(1);
-        }
-        let started = Command::new("systemctl").args(["restart", "--", unit]).status();
-        anyhow::ensure!(
-            started.is_ok_and(|it| it.success()),
-            "the settings are saved, but {unit} has not started; see its log"
-        );
-        return Ok(());
+/// In the environment of a child that only changes the files.
+const UNIT_IS_SEEN_TO: &str = "TWINVOL_BACKUP_UNIT_IS_SEEN_TO";
+
+fn unit(directory: &Directory) -> Option<String> {
+    service::unit(directory.path()).map(|it| it.replacen('@', "-backup@", 1))
+}
+
+/// Edits the files as the node's user, and then has systemd do `verb` to the unit, which needs root.
+fn change(node: &Node, verb: &str, edit: impl FnOnce(&Directory) -> Result<()>) -> Result<()> {
+    let sees_to_unit = rustix::process::geteuid().is_root()
+        && Path::new("/run/systemd/system").exists()
+        && std::env::var_os(UNIT_IS_SEEN_TO).is_none();
+    let Some(unit) = unit(&node.directory()).filter(|_| sees_to_unit) else {
+        return node.edit(edit);
+    };
+    let mut child = Command::new(std::env::current_exe()?);
+    if !child.args(std::env::args_os().skip(1)).env(UNIT_IS_SEEN_TO, "1").status()?.success() {
+        crate::exit(1);
     }
-    args.node.edit(|directory| save(directory, args))?;
-    if std::env::var_os(STARTED_BY_ROOT).is_none() {
-        let by_hand = format!("twinvol backup schedule {}", crate::shell_word(&directory));
-        let start = unit.map_or(by_hand, |unit| format!("systemctl start {unit}"));
-        eprintln!("They are sent while `{start}` runs.");
-    }
+    let status = Command::new("systemctl").args([verb, "--", &unit]).status();
+    ensure!(
+        status.is_ok_and(|it| it.success()),
+        "the settings are changed, but `systemctl {verb} {unit}` has failed; see that unit's log"
+    );
     Ok(())
 }
 
-/// In the environment of the child that saves the settings.
-const STARTED_BY_ROOT: &str = "TWINVOL_BACKUP_SAVES_ONLY";
-
-fn is_root_under_systemd(directory: &Directory) -> bool {
-    rustix::process::geteuid().is_root()
-        && directory.has_settings()
-        && Path::new("/run/systemd/system").exists()
-        && std::env::var_os(STARTED_BY_ROOT).is_none()
-}
-
-fn save(directory: &Directory, args: &args::Set) -> Result<()> {
+fn set(directory: &Directory, args: &args::Set) -> Result<()> {
     let access = match args.to {
         Target::S3 { .. } => Settings::access(directory)?,
         Target::Folder(_) => Default::default(),
@@ -97,15 +88,17 @@ fn save(directory: &Directory, args: &args::Set) -> Result<()> {
     directory.set_backup_file(BackupFile::Settings, Some(&settings))?;
     depot::tell(directory, Some(settings.state(directory)))?;
     say!("Backups go to {} every {}.", settings.to, humantime::format_duration(every));
+    if std::env::var_os(UNIT_IS_SEEN_TO).is_none() {
+        let by_hand = format!("twinvol backup schedule {}", crate::shell_word(directory));
+        let start = unit(directory).map_or(by_hand, |unit| format!("systemctl start {unit}"));
+        eprintln!("To keep that schedule, run `{start}`.");
+    }
     Ok(())
 }
 
 fn unset(directory: &Directory) -> Result<()> {
     directory.set_backup_file(BackupFile::Settings, None::<&Settings>)?;
     directory.set_backup_file(BackupFile::Key, None::<&Key>)?;
-    let _or_it_would_report_again = directory.lock_backups(|| {
-        eprintln!("Waiting for the backup that this node is sending.");
-    })?;
     depot::tell(directory, None)?;
     say!(
         "This node sends no more backups. Once neither does, release the snapshots called offsite.*."

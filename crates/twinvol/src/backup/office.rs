@@ -126,6 +126,10 @@ pub(super) fn check(target: &Target) -> Result<()> {
 }
 
 pub(super) fn prune(args: args::Prune) -> Result<()> {
+    // Or the depot could not read what root has merged.
+    if let Target::Folder(path) = &args.place.target {
+        twinvol_host::system::service::owner::take(path)?;
+    }
     let store = open(&args.place.target)?;
     let wish = prune::Wish { keep: args.keep, drop: args.drop, breaks_lock: args.unlock };
     if args.dry_run {
