@@ -485,6 +485,32 @@ def fleet(depot, seller, standby):
 
 
 @scenario
+def backups(depot, seller, standby):
+    """The unit sends them in its sandbox, beside the sales, and starts again with its node."""
+    unit, target = "twinvol-backup@depot", "file:///var/backups/depot"
+
+    def newest():
+        return (depot.status(standby).get("backup") or {}).get("newest")
+
+    assert not is_active(standby, unit)
+    standby.run(f"install -d -o twinvol /var/backups/depot; twinvol backup set depot --to {target} --every 3s")
+    until("a backup is whole", newest)
+    standby.run(f"systemctl stop {unit}")
+    until("that is noticed", lambda: "BACKUP_OLD" in standby.attempt("twinvol health depot").stdout)
+    last = newest()
+    standby.run("systemctl restart twinvol@depot")
+    until("they go on", lambda: newest() not in (None, last))
+    standby.run(f"twinvol backup prune {target} --keep 1")
+    last = newest()
+    until("they go on after the prune", lambda: newest() != last)
+    standby.run(f"twinvol backup unset depot; twinvol backup check {target}")
+    assert not is_active(standby, unit) and not newest()
+    depot.await_state("connected")
+    for snapshot in json.loads(seller.run("twinvol snapshots depot --json")):
+        seller.run(f"twinvol release depot {snapshot['name']} --yes")
+
+
+@scenario
 def missing_disk(depot, seller, standby):
     """The daemon keeps trying, and writes nothing into the bare directory."""
     data, mount = "/var/lib/twinvol/depot/data", "var-lib-twinvol-depot-data.mount"
