@@ -778,7 +778,7 @@ def beside_the_last_runner(depot, seller, standby):
 
 @scenario
 def frozen_in_two_cuts(depot, seller, standby):
-    """It wakes after the takeover, and hears the address only much later. The standby is still starting then."""
+    """It wakes after the takeover, and hears the address only much later. The standby has sold, but is still starting."""
     stops = len(depot.audited(seller, "stop"))
     standby.run(rf"""printf '[Service]\nType=oneshot\nExecStart=sh -c "until test -e /run/go; do sleep 2; done"\n' \
         >/run/systemd/system/late.service; rm -f /run/go; systemctl daemon-reload; {SET} --start late""")
@@ -786,6 +786,8 @@ def frozen_in_two_cuts(depot, seller, standby):
     seller.process.send_signal(SIGSTOP)
     cut_both()
     until("the standby has taken over", lambda: ADDRESS in standby.run("ip address"))
+    until("its database is up", lambda: is_active(standby, DATABASE))
+    standby.run("cd /; seq -f 'insert into sales values (-%g);' 100 | sudo -u postgres psql -qv ON_ERROR_STOP=1")
     seller.process.send_signal(SIGCONT)
     time.sleep(15)
     cut("tills", False)
@@ -795,6 +797,29 @@ def frozen_in_two_cuts(depot, seller, standby):
     standby.run("touch /run/go")
     reunite(depot, standby)
     standby.run(f"{SET} --yes; sync")
+
+
+@scenario
+def quiet_seller(depot, seller, standby):
+    """U73: it hears a standby that has written far more, but only to recover, beside a side unit that is up."""
+    stops = depot.audited(seller, "stop")
+    standby.run(rf"""cd /run/systemd/system; printf '[Service]\nExecStart=sleep 999\n' >side.service
+        printf '[Service]\nType=oneshot\nExecStart=sh -c "%s; touch /run/recovered; exec sleep 999 </srv/depot/replayed"\n' \
+            'dd if=/dev/zero of=/srv/depot/replayed bs=4k count=1000 oflag=dsync' >replay.service
+        printf '[Unit]\nAfter=replay.service\n' | install -Dm644 /dev/stdin {DATABASE}.service.d/after.conf
+        rm -f /run/recovered; systemctl daemon-reload; {SET} --start side --start replay""")
+    cut("fibre")
+    depot.await_sales()
+    depot.till.close()
+    cut("tills")
+    until("the standby has recovered", lambda: standby.attempt("test -e /run/recovered").returncode == 0, 180)
+    earlier = len(depot.audited(standby, "stop"))
+    cut("tills", False)
+    stop = until("the standby has made way", lambda: depot.audited(standby, "stop")[earlier:], 40)
+    print(f"  {stop[0]['reason']}")
+    assert depot.audited(seller, "stop") == stops
+    standby.run(f"rm -r /run/systemd/system/{DATABASE}.service.d; systemctl daemon-reload; {SET} --yes; sync")
+    reunite(depot, seller)
 
 
 @scenario
