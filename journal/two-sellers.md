@@ -28,13 +28,25 @@ The first version counted every write. These are from emulated guests with Postg
 
 So a takeover writes about 100 times before its first sale, and that beat a seller with real sales, which 0.3.0 would have kept. The simulator's runner had no recovery, and could not show it.
 
-Now the writes of a standby's start are taken off its count as that start ends. Never counting them was considered, but a node whose database sells while another unit is still starting would then lose to any rival.
+The second version took the writes of a standby's start off its count as that start ended.
 With that, `old_outage` kept the first seller by 54 against 2, `two_sellers` by 490 against 107, and the woken seller made way by 92 against 1 and 107 against 5.
-The price is that sales made during that start do not count afterwards, and that a quiet seller can still lose to a rival that it hears before the start has ended.
+But sales made during that start did not count afterwards, and a quiet seller lost to a rival that it heard before the start had ended ([U73](bugs/U73-a-recovery-outweighs-a-quiet-seller.md)).
+
+| Option | |
+|---|---|
+| Leave out the first 30 s | A guess from a clock |
+| Count only while the node has the address | It has that before its units start, since they may bind to it. Taking it last would let one hung unit stop all sales |
+| Rank a finished start first | A woken seller would beat one that has sold for hours beside a hung unit |
+| Count from the first client at the address | Tills knock during a recovery too, and local programs need no address |
+| Count from the first unit that is up | A side unit is up at once, and the recovery would count for good |
+| Count while a unit that is up has the volume open | Misses a program that closes each receipt |
+| **Count while a unit is up, unless only starting units have the volume open** | Chosen, for every start |
+
+Leaving out all writes up to the report that ends the recovery was tried first. It failed `a_seller_that_wakes_in_a_cut_and_finds`, and a sale can indeed come just before that report. So the last turn's writes count.
 
 ## Without the link
 
-Each seller's ARP questions carry its count. What is heard is never newer than the truth, and a count only grows while the address answers, so the two do not both make way. The exception is a network that returns within the 2 s in which a start ends. Both may then stop, and one takes over again.
+Each seller's ARP questions carry its count. What is heard is never newer than the truth, and a count only grows while the address answers, so the two do not both make way.
 The count is in the target hardware address, after two bytes that mark it, so a network may drop the padding. Its 32 bits stop at their maximum, which can only keep both selling until they meet.
 
 It is repeated in the padding, as milliseconds, where 0.3.0's runner sends and reads it. So a seller's old runner, which an upgrade leaves running, works for the new daemon.

@@ -1,22 +1,33 @@
 # U73: A takeover's recovery can outweigh a quiet seller's sales
 
-Status: open
+Status: fixed
 Found by: the design of [the rule for two sellers](../two-sellers.md), and shown in the simulator.
 
 ## How it shows
 
 Both networks are cut, and the standby takes over. The tills' network returns while that start is under way. The first seller has made a few sales, and stops for a rival that has made none. 0.3.0 would have kept it. Its sales leave the live volume, and are kept in its version of the diverged pair.
 
-By the code, the recovery also counts for good if that start fails, or if the daemon restarts during it. And sales that are made during a start which then succeeds do not count.
+The recovery also counted for good if that start failed, or if the daemon restarted during it. And sales that were made during a start which then succeeded did not count.
 
 ## Cause
 
-A node cannot tell a recovery's writes from the sales of a unit that is up while another still starts.
+The daemon knew only that a start was under way, and not whether any unit could sell yet. So it counted all of it, and took all of it off at the end.
 
-## Options
+## Fix
 
-Not counting the first 30 s of a start would cover PostgreSQL's usual recovery. It is a guess from a clock, and a woken seller would then beat one that has sold in those seconds, which `frozen_in_two_cuts` forbids. It was not built.
+During a start the runner reports whether a unit is up that may be the writer. Until then the record keeps the count still, through failures and restarts. Nothing is taken off later. [The design](../two-sellers.md#a-takeovers-recovery) has the options.
 
 ## Test
 
-`a_quiet_seller_outlasts_a_takeover`, which is expected to fail.
+`a_quiet_seller_outlasts_a_takeover`, `a_recovery_does_not_count`, `sales_during_a_start`, `a_start_may_sell_once`; installed, `quiet_seller`. `frozen_in_two_cuts` [has changed](../changed-tests/0.4.0-recovery.md).
+
+## Cost
+
+Two pairs of runs still look alike, and are a limit. The first seller has made one sale in each, and the other node writes 100 times.
+
+- A unit of that node is up, and has the volume open. In one run the writes are housekeeping, or the recovery of a database that systemd calls started at once. In the other they are sales. The second node goes on.
+- Only a unit that is still starting has the volume open. In one run it recovers. In the other it sells, and its `ExecStartPost=` hangs. The first node goes on.
+
+The units' states, their open files and the writes are the same within each pair. `a_seller_that_is_outwritten` shows that the loser's version stays.
+
+The runner looks every 250 ms, so the count can begin that much early or late. With 0.3.0's runner, nothing counts until the start has ended.

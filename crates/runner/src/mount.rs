@@ -216,10 +216,15 @@ fn mounts_of(device: u64, units: &[String], counts: fn(&Mount) -> bool) -> Resul
     Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| describe(&it.path())).collect())
 }
 
+/// `None` if the process has ended.
+pub(crate) fn is_in_units(process: &Path, units: &[String]) -> Option<bool> {
+    let groups = fs::read_to_string(process.join("cgroup")).ok()?;
+    Some(groups.split(['/', '\n']).any(|group| units.iter().any(|unit| unit == group)))
+}
+
 fn describe_outsider(process: &Path, units: &[String]) -> Option<String> {
     let pid: u32 = process.file_name()?.to_str()?.parse().ok()?;
-    let groups = fs::read_to_string(process.join("cgroup")).ok()?;
-    if groups.split(['/', '\n']).any(|group| units.iter().any(|unit| unit == group)) {
+    if is_in_units(process, units)? {
         return None;
     }
     let command = fs::read_to_string(process.join("comm")).ok()?;
@@ -227,15 +232,18 @@ fn describe_outsider(process: &Path, units: &[String]) -> Option<String> {
 }
 
 fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String> {
-    let outsider = describe_outsider(process, units)?;
-    let open = fs::read_dir(process.join("fd")).ok()?.flatten().map(|it| it.path());
+    describe_outsider(process, units).filter(|_| uses(process, device))
+}
+
+pub(crate) fn uses(process: &Path, device: u64) -> bool {
+    let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|it| it.path());
     let mut files = ["cwd", "root", "exe"].map(|it| process.join(it)).into_iter().chain(open);
     // Another of its files may be on a server that hangs.
     let is_on_device = |file| {
         rustix::fs::statx(CWD, file, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
             .is_ok_and(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor) == device)
     };
-    files.any(is_on_device).then_some(outsider)
+    files.any(is_on_device)
 }
 
 #[cfg(test)]

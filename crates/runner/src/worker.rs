@@ -5,7 +5,8 @@
 //! is unmounted everywhere, or has failed. Until then it is *kept*, and the next start mounts it again.
 
 use std::process::Command;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -17,9 +18,10 @@ use crate::attachment::Attachment;
 use crate::kernel::{self, Kernel};
 use crate::settings::{Settings, remove_file};
 use crate::watch::Watch;
-use crate::{members, mount, systemd, tool, units};
+use crate::{members, mount, recovery, systemd, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(250);
 const FENCE_LIMIT: &str = "60s";
 
 pub(crate) enum Job {
@@ -55,6 +57,8 @@ pub(crate) struct Running {
     pub(crate) settings: Settings,
     pub(crate) attachment: Arc<Attachment>,
     pub(crate) since: Instant,
+    /// As of the last look during its start.
+    pub(crate) may_sell: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -132,12 +136,13 @@ impl Worker {
         };
         // A mount writes, and beside another seller that would make the pair diverge.
         let silence = probe.map_or(Ok(None), |it| it.join().expect("a probe does not panic"))?;
-        let running = Arc::new(Running { settings, attachment, since });
+        let running = Arc::new(Running { settings, attachment, since, may_sell: Arc::default() });
         let mut board = self.board();
         (board.running, board.kept, board.has_mounted) = (Some(running.clone()), None, true);
         drop(board);
         let Running { settings, attachment, .. } = &*running;
         mount::mount(&attachment.device, &settings.plan.mount, &settings.file_system)?;
+        let _until_the_start_ends = watch_recovery(settings.clone(), running.may_sell.clone());
         let (device, units) = (&attachment.device, self.open_to_clients(settings, silence)?);
         eprintln!("serving from {device}; the units took {:.2} s to start", units.as_secs_f64());
         Ok(())
@@ -267,6 +272,17 @@ impl Worker {
         self.halt();
         if is_shutdown { Ok(()) } else { Err(fault) }
     }
+}
+
+/// Ends once the sender is dropped. It has a thread, so that no start waits for systemd's answers to it.
+fn watch_recovery(settings: Settings, may_sell: Arc<AtomicBool>) -> Sender<()> {
+    let (goes_on, ends) = mpsc::channel();
+    std::thread::spawn(move || {
+        while ends.recv_timeout(RECOVERY_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            go_on(recovery::may_sell(&settings).map(|it| may_sell.store(it, Ordering::Relaxed)));
+        }
+    });
+    goes_on
 }
 
 pub(crate) fn label(name: &str) -> String {

@@ -16,7 +16,7 @@ pub struct Ailments {
     pub unit_crashes: bool,
     /// One unit sells, and another does not finish starting.
     pub start_hangs: bool,
-    /// It writes all the time while it starts, as a database does that recovers.
+    /// It writes all the time while it starts, as a database does that recovers. No unit sells meanwhile.
     pub start_recovers: bool,
     pub mount_is_busy: bool,
     /// Its card on the tills' network has no link.
@@ -111,6 +111,7 @@ impl Runner {
         if ailments.report_is_old {
             self.report.served = self.report.served.saturating_sub(Duration::from_secs(10));
         }
+        self.report.may_sell = self.has_address && ailments.start_hangs && !ailments.start_recovers;
         self.report.lapse = ailments.unit_crashes.then(|| "the unit has crashed".into());
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {
