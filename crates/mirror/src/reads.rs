@@ -20,7 +20,7 @@ use crate::change::{blocks_of, overlap};
 use crate::changes;
 use crate::meeting::Met;
 use crate::origin::Origin;
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, require, twins};
@@ -310,7 +310,7 @@ impl Reads {
                     self.waiting.push(read)
                 }
                 Source::Local(_) if read.wants != Wants::Data && surveys == SURVEYS_PER_TURN => {
-                    out.goes_on = true;
+                    out.resume(Work::Reads);
                     self.waiting.push(read);
                 }
                 Source::Local(version) => {

@@ -7,7 +7,7 @@ use twinvol_store::{BlockSet, Room, Set};
 
 use crate::api::Lane;
 use crate::meeting::Met;
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::verdict::{Basis, Verdict, basis};
 use crate::versions::Versions;
 use crate::wire::Ordered;
@@ -133,7 +133,7 @@ impl Marks {
         }
         if !self.is_empty() && self.unacknowledged < MAX_UNACKNOWLEDGED && self.list(versions) {
             self.send(versions, out, slice_blocks);
-            out.goes_on = true;
+            out.resume(Work::Marks);
         }
         false
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::state::Node;
 use crate::api::{Act, Config, LinkLoss, ScrubProgress};
+use crate::out::Work;
 
 impl Node {
     /// Takes all that an operator can set from `config`. A lease that is out keeps its length.
@@ -18,7 +19,7 @@ impl Node {
         self.parts.hold.retune(&mut self.parts.versions);
         self.timers.next_heartbeat = self.parts.out.now;
         self.scrub.hurry();
-        self.parts.out.goes_on = true;
+        self.parts.out.resume(Work::Command);
     }
 
     /// If not, the driver must refuse an operator's order to the service.
@@ -35,7 +36,7 @@ impl Node {
     pub fn audit_setting(&mut self, mut act: Act) {
         self.sign_setting(&mut act);
         self.parts.versions.audit(act);
-        self.parts.out.goes_on = true;
+        self.parts.out.resume(Work::Command);
     }
 
     fn sign_setting(&self, act: &mut Act) {

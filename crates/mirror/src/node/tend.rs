@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::state::Node;
+use super::state::{Node, Phase};
 use crate::api::Event;
 use crate::parts::Parts;
 use crate::session::SessionChore;
@@ -14,6 +14,10 @@ use crate::wire::{Message, Ordered};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Chore {
+    /// Whether the disk has failed, hangs or is full.
+    Disk,
+    Meeting,
+    Openings,
     Emptying,
     Promotion,
     Import,
@@ -28,7 +32,14 @@ pub(super) enum Chore {
 }
 
 /// These may replace the volume or end the link, which decides where this turn's writes go.
-pub(super) const BEFORE_WRITES: &[Chore] = &[Chore::Emptying, Chore::Promotion, Chore::Import];
+pub(super) const BEFORE_WRITES: &[Chore] = &[
+    Chore::Session(SessionChore::Marks),
+    Chore::Session(SessionChore::Switch),
+    Chore::Session(SessionChore::Decision),
+    Chore::Emptying,
+    Chore::Promotion,
+    Chore::Import,
+];
 
 /// These may put a message in order with this turn's writes, or change what the pulse says.
 pub(super) const BEFORE_FEED: &[Chore] = &[
@@ -59,6 +70,8 @@ pub(super) struct Tending {
     /// Something other than the path's has come since the last turn.
     has_news: bool,
     checks_skipped: bool,
+    /// The hold's revision, if nothing was left to do for an opening or a holder as of that.
+    pub(super) hold_rests_at: Option<u64>,
 }
 
 impl Tending {
@@ -118,6 +131,9 @@ impl Node {
     fn due(&self, chore: Chore) -> Option<Duration> {
         let (Parts { versions, out, .. }, session) = (&self.parts, self.phase.session());
         let is_under_way = match chore {
+            Chore::Disk => self.has_disk_to_check(),
+            Chore::Meeting => matches!(self.phase, Phase::Meeting(_)),
+            Chore::Openings => self.tending.hold_rests_at != Some(self.parts.hold.revision()),
             Chore::Emptying => session?.readable.has_question(),
             Chore::Promotion => self.memory.promotion.is_some(),
             Chore::Import => {
@@ -142,12 +158,13 @@ impl Node {
         let (Parts { versions, out, reader, .. }, session) =
             (&mut self.parts, self.phase.session());
         match chore {
+            Chore::Disk => self.check_disk(),
+            Chore::Meeting => self.go_on_meeting().unwrap_or_else(|cause| self.lose_link(cause)),
+            Chore::Openings => self.serve_openings(),
             Chore::Emptying => self.empty_once_peer_has_read(),
             Chore::Promotion => self.go_on_promoting(),
             Chore::Import => self.go_on_importing(),
-            Chore::Session(chore) => {
-                self.in_session(|session, parts| session.do_chore(chore, parts))
-            }
+            Chore::Session(chore) => self.try_in_session(|it, parts| it.do_chore(chore, parts)),
             Chore::Scrub => {
                 if let Some(session) = session.filter(|it| it.is_level(versions)) {
                     let is_busy = session.clients_are_writing(out.now);
@@ -173,7 +190,7 @@ impl Node {
         (
             versions.work_done(),
             out.effects.len(),
-            out.goes_on,
+            out.resumed,
             reader.jobs_under_way(),
             queued,
             answers,

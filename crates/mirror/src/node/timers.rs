@@ -22,7 +22,7 @@ impl Node {
         let has_just_failed =
             versions.store().failure().is_some() && self.disk != DiskHealth::Failed;
         self.timers.last_run.is_none()
-            || out.goes_on
+            || out.resumed.any()
             || reader.has_finished()
             || versions.log().has_commits_to_name()
             || has_just_failed

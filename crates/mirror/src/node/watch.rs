@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::state::Node;
 use crate::api::{Hindrance, LinkLoss, State};
 use crate::liveness::{Grant, Situation};
+use crate::out::Work;
 use crate::parts::Parts;
 use crate::reads::Source;
 use crate::session::Session;
@@ -126,8 +127,10 @@ impl Node {
 
     fn want_lease(&mut self, time: Duration) {
         self.lease.want(time);
-        self.parts.out.goes_on |=
-            self.lease.is_wanted(self.periods().lease()) && self.needs_lease();
+        self.parts.out.resume_if(
+            self.lease.is_wanted(self.periods().lease()) && self.needs_lease(),
+            Work::Lease,
+        );
     }
 
     /// The peer may still take itself for connected, on a link that this node has lost.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::copies::Common;
 use super::state::Session;
+use crate::api::LinkLoss;
 use crate::feed::Outbound;
 use crate::parts::Parts;
 use crate::versions::Versions;
@@ -11,6 +12,13 @@ use crate::wire::DiskState;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum SessionChore {
+    /// What a commit has freed to be said of copies.
+    TellOfCopies,
+    /// Takes in a resync's batches.
+    Fetch,
+    Marks,
+    Switch,
+    Decision,
     ListCopies,
     ListSnapshots,
     FetchCopies,
@@ -26,6 +34,11 @@ impl Session {
     /// Until then, [`Self::do_chore`] would do nothing.
     pub(crate) fn chore_due(&self, chore: SessionChore, versions: &Versions) -> Option<Duration> {
         let is_under_way = match chore {
+            SessionChore::TellOfCopies => self.copies.has_news(versions),
+            SessionChore::Fetch => self.receiver.has_work(versions),
+            SessionChore::Marks => self.has_marks_to_send(versions),
+            SessionChore::Switch => self.nears_switch(),
+            SessionChore::Decision => self.has_to_decide(),
             SessionChore::ListCopies => self.copies.has_news(versions),
             SessionChore::ListSnapshots => self.snapshots.has_news(versions),
             SessionChore::FetchCopies => self.copies.may_fetch(versions, &self.snapshots),
@@ -39,10 +52,19 @@ impl Session {
         is_under_way.then_some(Duration::ZERO)
     }
 
-    pub(crate) fn do_chore(&mut self, chore: SessionChore, parts: &mut Parts) {
+    pub(crate) fn do_chore(
+        &mut self,
+        chore: SessionChore,
+        parts: &mut Parts,
+    ) -> Result<(), LinkLoss> {
         let Parts { versions, out, reader, pacing, .. } = parts;
         let has_disk = self.met.ours.disk != DiskState::Out;
         match chore {
+            SessionChore::TellOfCopies => self.copies.send_due(versions, out),
+            SessionChore::Fetch => self.receiver.poll(versions, out, self.is_diverged())?,
+            SessionChore::Marks => self.send_marks(parts),
+            SessionChore::Switch => self.switch_if_due(parts)?,
+            SessionChore::Decision => self.decide(parts)?,
             SessionChore::ListCopies if has_disk && self.peer_has_disk() => {
                 self.copies.announce(versions);
                 self.copies.send_due(versions, out);
@@ -71,6 +93,7 @@ impl Session {
             SessionChore::Readable => self.readable.poll_reading(versions, out, reader),
             SessionChore::ListCopies | SessionChore::Surroundings | SessionChore::Resync => {}
         }
+        Ok(())
     }
 
     pub(crate) fn queued_for_feed(&self) -> usize {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::state::Session;
 use crate::api::{Asker, ClientInfo, CommandId, Denial};
-use crate::feed::{Inbound, Outbound};
+use crate::feed::Inbound;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::{FollowersHold, followers_hold};
@@ -79,10 +79,6 @@ impl Session {
     /// An operator's decision is taking effect.
     pub(crate) fn holds_writes(&self) -> bool {
         self.decisions.holds_writes()
-    }
-
-    pub(crate) fn outbound_mut(&mut self) -> Option<&mut Outbound> {
-        self.outbound.as_mut()
     }
 
     pub(crate) fn clients_are_writing(&self, now: Duration) -> bool {

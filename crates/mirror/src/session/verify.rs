@@ -14,7 +14,7 @@ use twinvol_store::{Block, Entry, Set, Slice, VersionId};
 
 use crate::api::{Answer, CommandId, Lane, LinkLoss, Refusal, Verification};
 use crate::feed::Outbound;
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::reader::{Job, Reader, SessionJob};
 use crate::versions::Versions;
 use crate::wire::{Hash, Ordered, VerifyMessage, hash};
@@ -171,7 +171,9 @@ impl Verifier {
     ) {
         let Some(copies) = self.copies.as_mut().filter(|it| !it.is_reading) else { return };
         match copies.next_entries(versions, if clients_are_writing { 64 } else { 256 }) {
-            Some(entries) if entries.is_empty() => out.goes_on |= !versions.map().is_loading(),
+            Some(entries) if entries.is_empty() => {
+                out.resume_if(!versions.map().is_loading(), Work::Verify)
+            }
             Some(entries) => {
                 copies.is_reading = true;
                 reader.start(versions, entries, Job::Session(out.link, SessionJob::VerifyCopy));
@@ -304,7 +306,8 @@ impl Verifier {
     /// Answers those who asked for these blocks, and begins on what is still asked for.
     fn finish(&mut self, out: &mut Out, leads: bool, blocks: &Range<u32>, result: &Verification) {
         if self.has_run == Some(false) && *blocks == ALL {
-            (self.has_run, out.goes_on) = (Some(true), true);
+            self.has_run = Some(true);
+            out.resume(Work::Verify);
         }
         for (id, _) in self.commands.extract_if(.., |it| it.1 == *blocks) {
             out.answer(id, Ok(Answer::Verified(result.clone())));
@@ -312,7 +315,7 @@ impl Verifier {
         let whole = (self.has_run == Some(false)).then_some(ALL);
         if let Some(next) = whole.or(self.commands.first().map(|it| it.1.clone())) {
             self.ask(out, leads, next);
-            out.goes_on = true;
+            out.resume(Work::Verify);
         }
     }
 

@@ -47,7 +47,7 @@ impl Writes {
         forwarded: Forwarded,
     ) {
         let write = Write::new(Origin::Peer(label.number), span, out.now);
-        let date = self.next_date.take().filter(|it| it.0 == label.number).map(|it| it.1);
+        let date = self.dating.take_date(label.number);
         let (unjudged, label, tries) = (Some(forwarded), Some(label), Tries::of(tries));
         let is_trial = forwarded.is_trial;
         self.admit(versions, out, Write { unjudged, date, label, tries, is_trial, ..write });
@@ -113,6 +113,6 @@ impl Writes {
 
     /// Writes may be waiting behind one whose client, on either node, has yet to be seen.
     pub(crate) fn is_held_up(&self) -> bool {
-        !self.to_answer.is_empty() || self.queue.front().is_some_and(|it| self.would_overtake(it))
+        self.dating.owes_answers() || self.queue.front().is_some_and(|it| self.would_overtake(it))
     }
 }

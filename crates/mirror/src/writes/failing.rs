@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use super::state::Writes;
 use super::write::Write;
 use crate::api::{ClientId, RequestError};
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::reprieve::Reprieve;
 
 impl Writes {
     /// Fails those of the client's writes that the peer has not heard of, and keeps the others from
     /// being applied again.
     pub(crate) fn abandon(&mut self, out: &mut Out, client: ClientId, error: RequestError) {
-        self.unseen.set(client, None);
+        self.dating.forget(client);
         let is_theirs = |write: &Write| write.origin.client() == Some(client);
         let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_mut());
         let noting = self.noting.iter_mut().map(|(_, write)| write);
@@ -27,7 +27,7 @@ impl Writes {
         let is_untried = write.tries.id().is_none() && write.tries.write_numbers().is_empty();
         if write.caller().is_some() && is_untried && write.pieces.put_off_edges(&mut write.span) {
             self.requeue(write);
-            out.goes_on = true;
+            out.resume(Work::Writes);
         } else {
             self.finish(out, write, Err(RequestError::NoSpace));
         }
@@ -70,7 +70,7 @@ impl Writes {
         self.fail_applied(out, RequestError::DiskFailed, Reprieve::NONE);
         self.applied.clear();
         self.applied_blocks.clear();
-        self.unseen.lost_track(out.now);
+        self.dating.lost_track(out.now);
         self.queue = self
             .take_unapplied()
             .map(|write| Write { edges: Default::default(), ..write })

@@ -11,7 +11,7 @@ use super::tries::Tries;
 use super::write::Write;
 use crate::api::{LinkLoss, RequestError};
 use crate::change::overlap;
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::reprieve::Reprieve;
 use crate::versions::Versions;
 use crate::wire::require;
@@ -30,7 +30,7 @@ impl Writes {
         result: Result<Tip, RequestError>,
     ) -> Result<(), LinkLoss> {
         let mut write = self.forwarded.remove(&token).ok_or(LinkLoss::BadMessage)?;
-        require(result != Err(RequestError::Overtaken) || self.is_late(&write))?;
+        require(result != Err(RequestError::Overtaken) || self.dating.is_late(&write))?;
         match result {
             Ok(write_number) => {
                 write.tries = Tries::of(write_number);
@@ -52,7 +52,7 @@ impl Writes {
             .noting
             .partition_point(|&(save, _)| versions.durability().may_answer_as_guest(save));
         for (_, write) in Vec::from_iter(self.noting.drain(..saved)) {
-            out.goes_on |= write.is_trial;
+            out.resume_if(write.is_trial, Work::Writes);
             let write_number = write.tries.write_numbers().clone();
             match (write.is_trial, write.is_abandoned) {
                 (false, _) => self.succeed(out, write, write_number, None),
@@ -66,7 +66,7 @@ impl Writes {
     pub(crate) fn fail_noting(&mut self, out: &mut Out, error: RequestError, reprieve: Reprieve) {
         let failed = self.noting.extract_if(.., |(_, write)| !reprieve.covers(write.arrived));
         for (_, write) in Vec::from_iter(failed) {
-            out.goes_on |= write.is_trial;
+            out.resume_if(write.is_trial, Work::Writes);
             self.finish(out, write, Err(error));
         }
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use twinvol_history::WriteNumber;
 
+use super::dating::Vetting;
 use super::edges::ReadEdges;
 use super::pieces::Pieces;
 use super::tries::Tries;
-use super::unseen::Vetting;
 use crate::change::{Body, Span};
 use crate::origin::{Caller, Origin};
 use crate::versions::Versions;

@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use twinvol_store::Set;
 
-use super::dating::Clocks;
+use super::Question;
+use super::clocks::Clocks;
 use super::late::Judgement;
-use super::state::{Question, Writes};
 use super::unseen::Rivals;
-use super::write::Write;
 use crate::api::{ClientId, Lane, LinkLoss, RequestError};
 use crate::change::overlap;
 use crate::durability::FeedPlace;
 use crate::origin::Origin;
-use crate::out::Out;
+use crate::out::{Out, Work};
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, micros};
+use crate::writes::state::Writes;
+use crate::writes::write::{Write, longest_trim};
 
 /// What may wait for a write, besides other writes.
 #[derive(Clone, Copy)]
@@ -30,89 +31,129 @@ pub(crate) struct Waiters<'a> {
     pub(crate) is_stopping: bool,
 }
 
+/// What is about to be done with a write.
+#[derive(Clone, Copy)]
+pub(in crate::writes) struct Attempt {
+    pub(in crate::writes) forwards: bool,
+    /// It changes nothing, and so cannot land on a newer write.
+    pub(in crate::writes) has_taken_effect: bool,
+    /// Otherwise it is about to fail anyway.
+    pub(in crate::writes) has_room: bool,
+}
+
 impl Writes {
-    pub(super) fn judge(&self, write: &mut Write, forwards: bool) -> Judgement {
+    /// Gives the write back, cut to its first piece, unless it has been refused or parked.
+    pub(in crate::writes) fn vet(
+        &mut self,
+        versions: &Versions,
+        out: &mut Out,
+        mut write: Write,
+        attempt: Attempt,
+    ) -> Option<Write> {
+        let judgement = self.judge(&mut write, attempt.forwards);
+        // What has been tried is tried again as it was.
+        if write.origin.client().is_some() && !write.is_again {
+            write.pieces.split(&mut write.span, longest_trim(versions));
+        }
+        let unseen = &self.dating.unseen;
+        match judgement {
+            _ if attempt.has_taken_effect || !attempt.has_room => return Some(write),
+            Judgement::Apply => return Some(write),
+            Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
+            Judgement::Ask => {
+                let token = write.origin.token().expect("it was forwarded");
+                let age = out.now.saturating_sub(unseen.all_begun_by(out.now, &write.vetting));
+                out.send(Lane::Writes, ClientMessage::Ask { token, age_micros: micros(age) });
+                self.park(write);
+            }
+            Judgement::Wait => {
+                write.vetting.wait(unseen.latest(out.now));
+                self.reserve_if_contested(&write);
+                self.park(write);
+            }
+        }
+        None
+    }
+
+    fn judge(&self, write: &mut Write, forwards: bool) -> Judgement {
         (write.vetting.waits_since, write.vetting.is_left_to_leader) = (None, false);
         match (write.origin, write.unjudged.take()) {
             (Origin::Client(caller), _) => {
                 let left = write.pieces.blocks_left(&write.span);
-                match self.late.judge_own(caller.sent_after, write.span.blocks()) {
-                    Judgement::Apply => match self.unseen.rivals(caller, &left, &mut write.vetting)
-                    {
-                        Rivals::None => Judgement::Apply,
-                        // A wait here would not stop the leader's writes, so the next would wait too.
-                        Rivals::Leaders if forwards => {
-                            write.vetting.is_left_to_leader = true;
-                            write.pieces.cuts_data = false;
-                            Judgement::Apply
+                match self.dating.late.judge_own(caller.sent_after, write.span.blocks()) {
+                    Judgement::Apply => {
+                        match self.dating.unseen.rivals(caller, &left, &mut write.vetting) {
+                            Rivals::None => Judgement::Apply,
+                            // A wait here would not stop the leader's writes, so the next would wait too.
+                            Rivals::Leaders if forwards => {
+                                write.vetting.is_left_to_leader = true;
+                                write.pieces.cuts_data = false;
+                                Judgement::Apply
+                            }
+                            Rivals::Leaders | Rivals::Any => {
+                                // The first question may come of nothing but an idle client.
+                                write.pieces.cuts_data &= write.vetting.contests == 0;
+                                write.vetting.waits_from = self.dating.seen;
+                                Judgement::Wait
+                            }
                         }
-                        Rivals::Leaders | Rivals::Any => {
-                            // The first question may come of nothing but an idle client.
-                            write.pieces.cuts_data &= write.vetting.contests == 0;
-                            write.vetting.waits_from = self.seen;
-                            Judgement::Wait
-                        }
-                    },
+                    }
                     judgement => judgement,
                 }
             }
             (_, Some(mut forwarded)) => {
                 let blocks = write.span.blocks();
                 forwarded.is_late &=
-                    write.date.is_none_or(|date| self.unseen.may_be_newer(date, &blocks));
-                self.late.judge_forwarded(forwarded, blocks)
+                    write.date.is_none_or(|date| self.dating.unseen.may_be_newer(date, &blocks));
+                self.dating.late.judge_forwarded(forwarded, blocks)
             }
             (_, None) => Judgement::Apply,
         }
     }
 
-    pub(super) fn is_late(&self, write: &Write) -> bool {
-        matches!(write.origin, Origin::Client(caller) if self.late.is_late(caller.sent_after))
-    }
-
     /// A new link has brought its first message.
     pub(crate) fn first_heard(&mut self, now: Duration) {
-        (self.clocks, self.next_date) = (Clocks::new(now), None);
+        (self.dating.clocks, self.dating.next_date) = (Clocks::new(now), None);
     }
 
     pub(crate) fn greeted(&mut self, peer_linked_at: Option<Duration>) {
-        self.clocks.theirs = peer_linked_at.unwrap_or_default();
+        self.dating.clocks.theirs = peer_linked_at.unwrap_or_default();
     }
 
     /// See [`ClientMessage::Dated`].
     pub(crate) fn date_next(&mut self, token: u64, date: Duration) {
-        self.next_date = Some((token, date));
+        self.dating.next_date = Some((token, date));
     }
 
     /// The process has started, or an operator has put another volume in this one's place.
     pub(crate) fn date_volume(&mut self, now: Duration) {
-        self.unseen.date_volume(now);
+        self.dating.unseen.date_volume(now);
     }
 
     /// This node has stood still until `now`, in a session whose leader may have written alone meanwhile.
     pub(crate) fn make_late(&mut self, now: Duration) {
-        self.late.stood_still(now);
+        self.dating.late.stood_still(now);
     }
 
     /// Some queued write is from before that time, and the leader would not be told that it is late.
     pub(crate) fn would_pass_for_timely(&self, time: Duration) -> bool {
         let mut dates = self.queue.iter().filter_map(Write::caller).map(|it| it.sent_after);
-        dates.any(|sent_after| sent_after < time && !self.late.is_late(sent_after))
+        dates.any(|sent_after| sent_after < time && !self.dating.late.is_late(sent_after))
     }
 
     /// On a follower: the leader writes alone no more.
     pub(crate) fn has_seen_feed(&self) -> bool {
-        self.seen.is_some()
+        self.dating.seen.is_some()
     }
 
     /// The process has not run for so long that its clients may have turned to the peer.
     pub(crate) fn woke(&mut self, now: Duration, stood_for: Duration) {
-        self.late.woke(now, stood_for);
+        self.dating.late.woke(now, stood_for);
     }
 
-    pub(super) fn expire_late(&mut self, now: Duration) {
-        let Writes { late, queue, parked, forwarded, applied, .. } = self;
-        late.expire(now, |time| {
+    pub(in crate::writes) fn expire_late(&mut self, now: Duration) {
+        let Writes { dating, queue, parked, forwarded, applied, .. } = self;
+        dating.late.expire(now, |time| {
             let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
             let writes = unapplied.chain(applied.iter().flat_map(|it| &it.write));
             writes.filter_map(Write::caller).any(|it| it.sent_after < time)
@@ -122,23 +163,23 @@ impl Writes {
     /// The volume is about to become the replica, or a merge with it.
     pub(crate) fn switching(&mut self, versions: &Versions, now: Duration) {
         let replica = versions.replica().expect("it is whole");
-        self.late.switching(now, versions.set(Set::Changed(replica)));
-        self.unseen.lost_track(now);
+        self.dating.late.switching(now, versions.set(Set::Changed(replica)));
+        self.dating.unseen.lost_track(now);
     }
 
     /// See [`crate::Event::ClientSeen`]. The writes that waited for that are judged again.
     pub(crate) fn client_seen(&mut self, client: ClientId, at: Duration) {
-        self.unseen.set(client, Some(at));
+        self.dating.unseen.set(client, Some(at));
         let waited = self.parked.extract_if(.., |_, it| {
             let waits = it.caller().filter(|it| it.client == client).zip(it.vetting.waits_since);
-            waits.is_some_and(|(caller, since)| !self.unseen.may_have_gone_by(caller, since))
+            waits.is_some_and(|(caller, since)| !self.dating.unseen.may_have_gone_by(caller, since))
         });
         Vec::from_iter(waited).into_iter().rev().for_each(|(_, write)| self.requeue(write));
     }
 
     /// See [`crate::Event::ClientParting`].
     pub(crate) fn client_parts(&mut self, client: ClientId) {
-        self.unseen.parts(client);
+        self.dating.unseen.parts(client);
     }
 
     /// See [`crate::Event::ClientCannotBeAsked`]. One that the leader has asked about goes first.
@@ -159,16 +200,16 @@ impl Writes {
 
     /// The leader's questions that cannot be answered until this client is seen.
     fn put_off_for(&self, client: ClientId) -> impl Iterator<Item = &Question> {
-        self.to_answer.iter().filter(move |it| {
+        self.dating.to_answer.iter().filter(move |it| {
             let write = self.forwarded.get(&it.token).filter(|write| !write.is_abandoned);
             let caller = write.and_then(Write::caller).filter(|caller| caller.client == client);
-            caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, it.about))
+            caller.is_some_and(|caller| self.dating.unseen.may_have_gone_by(caller, it.about))
         })
     }
 
     pub(crate) fn link_read(&mut self, now: Duration, by: Duration) {
-        self.unseen.link_read(now, by);
-        self.clocks.link_read(by);
+        self.dating.unseen.link_read(now, by);
+        self.dating.clocks.link_read(by);
         let new = self.queue.iter_mut().rev().take_while(|it| it.vetting.arrived_by.is_none());
         new.for_each(|write| write.vetting.arrived_by = Some(by));
     }
@@ -201,41 +242,41 @@ impl Writes {
 
     /// On a follower: the feed has brought a write of the leader's own clients.
     pub(crate) fn leader_wrote(&mut self, now: Duration, blocks: Range<u32>) {
-        self.late.peer_wrote(blocks.clone());
-        self.unseen.leader_wrote(now, blocks);
+        self.dating.late.peer_wrote(blocks.clone());
+        self.dating.unseen.leader_wrote(now, blocks);
     }
 
     /// On a follower: the leader asks whether this write is still awaited.
     pub(crate) fn asked(&mut self, token: u64, age: Duration) {
-        self.asked.push((token, age));
+        self.dating.asked.push((token, age));
     }
 
     /// On a follower that has `seen` so many writes of the feed. The driver looks at the clients
     /// before it reads the link, so only the next turn knows who was still there after this one's news.
     pub(crate) fn end_turn(&mut self, out: &mut Out, seen: Option<FeedPlace>) {
         // The leader has written alone until the feed began, and no longer asks because of that.
-        if self.seen.is_none() && seen.is_some() {
-            self.unseen.lost_track(out.now);
+        if self.dating.seen.is_none() && seen.is_some() {
+            self.dating.unseen.lost_track(out.now);
         }
-        self.seen = seen;
-        for question in std::mem::take(&mut self.to_answer) {
+        self.dating.seen = seen;
+        for question in std::mem::take(&mut self.dating.to_answer) {
             let Question { token, heard, about, is_put_off } = question;
             if let Some(write) =
                 self.forwarded.get_mut(&token).filter(|it| it.tries.write_numbers().is_empty())
                 && let Some(caller) = write.caller()
             {
                 write.is_overtaken =
-                    self.late.was_overtaken_in_pause(caller.sent_after, write.span.blocks());
+                    self.dating.late.was_overtaken_in_pause(caller.sent_after, write.span.blocks());
             }
             let awaited =
                 self.forwarded.get(&token).filter(|it| !it.is_abandoned && !it.is_overtaken);
             let caller = awaited.and_then(Write::caller);
-            if caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, about)) {
+            if caller.is_some_and(|caller| self.dating.unseen.may_have_gone_by(caller, about)) {
                 if let Some(write) = self.forwarded.get_mut(&token).filter(|_| !is_put_off) {
                     write.pieces.cuts_data &= write.vetting.contests == 0;
                     write.vetting.contests += 1;
                 }
-                self.to_answer.push(Question { is_put_off: true, ..question });
+                self.dating.to_answer.push(Question { is_put_off: true, ..question });
                 continue;
             }
             let is_awaited = awaited.is_some();
@@ -245,9 +286,9 @@ impl Writes {
             out.send(Lane::Writes, ClientMessage::Awaited { token, is_awaited, put_off_micros });
         }
         self.answer_calls(out);
-        out.goes_on |= !self.asked.is_empty();
-        let heard = self.unseen.latest(out.now);
-        self.to_answer.extend(self.asked.drain(..).map(|(token, age)| Question {
+        out.resume_if(!self.dating.asked.is_empty(), Work::Writes);
+        let heard = self.dating.unseen.latest(out.now);
+        self.dating.to_answer.extend(self.dating.asked.drain(..).map(|(token, age)| Question {
             token,
             heard,
             about: heard.saturating_sub(age),

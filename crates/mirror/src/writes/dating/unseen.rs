@@ -72,7 +72,7 @@ pub(super) enum Rivals {
 
 /// How far one write has come with this.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Vetting {
+pub(in crate::writes) struct Vetting {
     /// It had reached this node by then. That is known once the turn has read the link.
     pub(super) arrived_by: Option<Duration>,
     /// None of so many first writes is in its way. A long trim need not look at them for each piece.
@@ -82,7 +82,7 @@ pub(super) struct Vetting {
     /// How much of the feed this node had by then.
     pub(super) waits_from: Option<FeedPlace>,
     /// It keeps its place from then on, or a live client could be overtaken for ever. So it waits only once.
-    pub(super) has_waited: bool,
+    pub(in crate::writes) has_waited: bool,
     /// How many of its pieces have had rivals. Its client can be asked only a few times.
     pub(super) contests: u32,
     /// As of its last judgement, it may be forwarded only so that the leader asks about it.
@@ -96,7 +96,7 @@ impl Vetting {
     }
 
     /// It has been applied or forwarded, or has lost its place with the session.
-    pub(super) fn start_afresh(&mut self) {
+    pub(in crate::writes) fn start_afresh(&mut self) {
         (self.waits_since, self.has_waited) = (None, false);
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! Each later piece could otherwise meet a new rival, and a TCP client can be asked only a few times.
 
-use super::state::Writes;
-use super::write::Write;
 use crate::api::{MAX_REQUEST_BLOCKS, RequestId};
 use crate::change::{Body, overlap};
+use crate::writes::state::Writes;
+use crate::writes::write::Write;
 
 impl Writes {
     pub(super) fn reserve_if_contested(&mut self, write: &Write) {
@@ -23,7 +23,7 @@ impl Writes {
     }
 
     /// Only a write that has yet to get any place gives way.
-    pub(super) fn reserver_against(&self, write: &Write) -> Option<RequestId> {
+    pub(in crate::writes) fn reserver_against(&self, write: &Write) -> Option<RequestId> {
         let (&id, _) = self.reserved.iter().find(|(_, it)| overlap(it, &write.span.blocks()))?;
         let is_new = match write.caller() {
             Some(_) => !(write.keeps_its_place() || write.pieces.has_begun()),
@@ -33,7 +33,7 @@ impl Writes {
     }
 
     /// Its next piece must not stand behind a write that waits for it.
-    pub(super) fn bring_reserver_forward(&mut self) {
+    pub(in crate::writes) fn bring_reserver_forward(&mut self) {
         let Some(id) = self.queue.front().and_then(|next| self.reserver_against(next)) else {
             return;
         };

@@ -1,21 +1,23 @@
-//! The write path: what each turn does, in order. It takes in completions and the peer's confirmations,
-//! starts and answers requests, and keeps the lease and the hold, on which those depend.
+//! What each turn does, in order. It takes in completions and the peer's confirmations, starts and answers
+//! requests, and keeps the lease and the hold, on which those depend. The steps of a write are the [`Path`]'s.
 //!
 //! Nothing else runs here, but for the calls of [`Node::tend`], which in a level pair with only clients
-//! at work find nothing due. What happens to each request is in `clients`, and then in `writes` or `reads`.
+//! at work find nothing due.
 
 use super::state::{Node, Phase};
-use super::tend::{AFTER_FEED, BEFORE_FEED, BEFORE_WRITES, LAST};
+use super::tend::{AFTER_FEED, BEFORE_FEED, BEFORE_WRITES, Chore, LAST};
 use crate::api::{Lane, LinkLoss};
+use crate::out::{Resumed, Work};
 use crate::parts::Parts;
+use crate::path::Path;
 use crate::reader::{Finished, Job};
-use crate::session::Session;
+use crate::session::{Session, SessionChore};
 use crate::wire::Message;
 
 impl Node {
     pub(super) fn pump(&mut self) {
-        self.parts.out.goes_on = false;
-        self.check_disk();
+        self.parts.out.resumed = Resumed::default();
+        self.tend(&[Chore::Disk]);
         self.check_link();
         self.take_in();
         self.tend(BEFORE_WRITES);
@@ -46,7 +48,13 @@ impl Node {
         self.report_flaws();
         self.deliver_reads();
         self.parts.versions.settle_deposits(self.parts.out.link.is_some());
-        self.serve_peer().unwrap_or_else(|cause| self.lose_link(cause));
+        self.tend(&[Chore::Meeting]);
+        self.set_mood();
+        self.in_session(Session::complete_writes);
+        self.tend(&[Chore::Session(SessionChore::TellOfCopies)]);
+        self.try_in_session(Session::take_in);
+        self.tend(&[Chore::Session(SessionChore::Fetch)]);
+        self.path().confirm();
     }
 
     /// Hands the blocks that the disk has read to whoever asked for them.
@@ -123,7 +131,7 @@ impl Node {
             session.forward(parts);
         });
         self.tend(BEFORE_FEED);
-        self.in_session(Session::flush_feed);
+        self.path().send();
         self.tend(AFTER_FEED);
         self.in_session(|session, parts| {
             session.report(parts, heartbeat_is_due);
@@ -141,6 +149,20 @@ impl Node {
         }
     }
 
+    /// An error ends the link.
+    pub(super) fn try_in_session(
+        &mut self,
+        act: impl FnOnce(&mut Session, &mut Parts) -> Result<(), LinkLoss>,
+    ) {
+        if let Some(Err(cause)) = self.phase.session_mut().map(|it| act(it, &mut self.parts)) {
+            self.lose_link(cause);
+        }
+    }
+
+    pub(super) fn path(&mut self) -> Path<'_> {
+        Path::new(&mut self.parts, self.phase.session_mut().map(Session::feeds).unwrap_or_default())
+    }
+
     /// Brings the memo up to date, for the save that follows the turn.
     fn end_turn(&mut self) {
         self.tending.end_turn();
@@ -148,7 +170,7 @@ impl Node {
         let Parts { versions, out, reader, writes, .. } = &mut self.parts;
         versions.memo_mut().set_peers_holes(self.memory.peers_holes);
         versions.memo_mut().count_one_disk_blocks(blocks);
-        out.goes_on |= versions.take_unfinished();
+        out.resume_if(versions.take_unfinished(), Work::Walk);
         reader.ask_peer(out, writes.applied(), writes.completed());
         versions.poll_memo();
     }
