@@ -32,6 +32,8 @@ Real daemons on tmpfs, with debug builds on a busy machine, so these show only w
 | 1% loss | 0, and no split | 22%, and no split in four runs |
 | 5% loss | | 24%, and 20 splits |
 
+With the final rule, on a busier machine, the short timer gave 6.2% at 30% loss, 7.1% at 100 kB/s and 9.5% beside the limping disk. A soak of 25 s for each of four cases had no false split.
+
 ## What was tried
 
 | Option | Result |

@@ -24,4 +24,7 @@ With the short settings, writes waited 50.6 ms at a cut through `b`, 330 ms in t
 
 ## What is left
 
+[Long waits](../leaving.md) change nothing with the short settings. One run of 5 s after that change, with debug builds on a busy machine at 3,000 writes/s, gave 36 ms for a cut, 32 for a kill and 305 beside
+a limping disk. There 47% of the time went to waits of over 0.1 s, since each of six tries got its 250 ms.
+
 The long timer, a merge, and the time just after a first write were not measured again. No test is expected to fail, since nothing repeats.
