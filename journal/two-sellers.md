@@ -44,6 +44,9 @@ But sales made during that start did not count afterwards, and a quiet seller lo
 
 Leaving out all writes up to the report that ends the recovery was tried first. It failed `a_seller_that_wakes_in_a_cut_and_finds`, and a sale can indeed come just before that report. So the last turn's writes count.
 
+On emulated guests, one run each, `quiet_seller` kept the first seller by 250 against 0, although the other had written over 1,000 times. In `frozen_in_two_cuts` the woken seller made way by 131 against 14.
+The first try of `quiet_seller` failed. Its database had only `After=` on the replaying unit, started beside it, and came up first, so the replay counted. It now has `Wants=` too. That run shows the limit on real units.
+
 ## Without the link
 
 Each seller's ARP questions carry its count. What is heard is never newer than the truth, and a count only grows while the address answers, so the two do not both make way.

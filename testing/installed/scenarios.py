@@ -806,7 +806,7 @@ def quiet_seller(depot, seller, standby):
     standby.run(rf"""cd /run/systemd/system; printf '[Service]\nExecStart=sleep 999\n' >side.service
         printf '[Service]\nType=oneshot\nExecStart=sh -c "%s; touch /run/recovered; exec sleep 999 </srv/depot/replayed"\n' \
             'dd if=/dev/zero of=/srv/depot/replayed bs=4k count=1000 oflag=dsync' >replay.service
-        printf '[Unit]\nAfter=replay.service\n' | install -Dm644 /dev/stdin {DATABASE}.service.d/after.conf
+        printf '[Unit]\nWants=replay.service\nAfter=replay.service\n' | install -Dm644 /dev/stdin {DATABASE}.service.d/after.conf
         rm -f /run/recovered; systemctl daemon-reload; {SET} --start side --start replay""")
     cut("fibre")
     depot.await_sales()
