@@ -59,6 +59,10 @@ pub(super) const REMADE: NoteKey = NoteKey(0, 83);
 pub(super) const HOLDER: NoteKey = NoteKey(0, 137);
 /// See [`under_last_commits`](super::under_holes::under_last_commits).
 pub(super) const OLDER_BLOCKS: NoteKey = NoteKey(0, 138);
+/// See `bases.rs`.
+pub(super) const CUT: NoteKey = NoteKey(0, 150);
+pub(super) const BASES: NoteKey = NoteKey(0, 151);
+pub(super) const COVERS: NoteKey = NoteKey(0, 152);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;

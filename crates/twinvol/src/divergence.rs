@@ -132,7 +132,7 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     for copy in copies {
         say!("{}  {}\n          {}", copy.id, copy.describe(), copy.uri);
         let pins = pinned.get(&copy.id).map(|&bytes| format!("pins {} on this disk", size(bytes)));
-        for caveat in copy.caveats().chain(pins) {
+        for caveat in copy.base.describe().into_iter().chain(copy.caveats()).chain(pins) {
             say!("          {caveat}");
         }
     }

@@ -10,6 +10,7 @@ macro_rules! say {
 mod args;
 mod audit;
 mod backup;
+mod base;
 mod commands;
 mod demo;
 mod diff;

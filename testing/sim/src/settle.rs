@@ -121,6 +121,7 @@ impl World {
         let possible =
             Side::BOTH.map(|side| self.node(side).map(|it| it.status().possible_losses.is_empty()));
         assert_eq!(possible[0], possible[1], "only one node reports a possible loss");
+        self.check_bases_are_kept();
         ours.into_iter().for_each(|(id, ..)| self.read_all(&Side::BOTH, Export::Copy(id)));
         for side in Side::BOTH {
             self.doubt_copies(side)

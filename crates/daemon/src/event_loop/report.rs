@@ -3,6 +3,7 @@
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use twinvol_admin::report::base::BaseReport;
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{CopyReport, Damage, Report, health};
 use twinvol_host::system::queue::Producer;
@@ -73,6 +74,12 @@ impl EventLoop {
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             filling_bytes_per_hour: self.filling.bytes_per_hour(),
             copies,
+            base: self
+                .node
+                .base_of_sides()
+                .map(|it| BaseReport::new(it, &self.settings))
+                .unwrap_or_default(),
+            cut_id: self.node.cut().map(|it| it.to_string()),
             snapshots: SnapshotReport::list(self.node.snapshots(), Some(&self.settings)),
             copy_pinned_bytes: self
                 .node

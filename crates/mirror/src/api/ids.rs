@@ -9,7 +9,7 @@ pub use twinvol_history::CopyId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Export {
     Volume,
-    /// A copy, a doubt copy, or the replica while it is listed among the copies.
+    /// A copy, a doubt copy, a snapshot, a base, or the replica while it is listed among the copies.
     Copy(CopyId),
     /// The volume at the moment of a [`Command::Freeze`](crate::Command::Freeze).
     Frozen(u64),

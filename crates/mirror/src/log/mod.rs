@@ -24,7 +24,7 @@ mod voucher;
 
 #[cfg(test)]
 pub(crate) use self::progress::Mirrored;
-pub(crate) use self::progress::{Doubt, Finding, Progress, Replica, Step, blocks_of};
+pub(crate) use self::progress::{Doubt, Finding, Progress, Replica, Step, blocks_of, first_beyond};
 pub(crate) use self::receipts::{MAX_RECEIPTS, Receipt, Receipts};
 pub(crate) use self::state::Log;
 pub(crate) use self::trails::{MAX_TRAILS, Trail};

@@ -8,7 +8,7 @@
 //!
 //! It is one note in the store: the whole state, followed by the [`Step`]s since.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,31 @@ pub(crate) fn blocks_of<'a>(doubt: impl IntoIterator<Item = &'a Doubt>) -> Block
     blocks
 }
 
+/// The oldest generation with a write of `ours` that `theirs` lacks, other than those `excused`.
+pub(crate) fn first_beyond<'a>(
+    history: &History,
+    ours: &Tip,
+    theirs: &Tip,
+    excused: impl Iterator<Item = &'a Doubt>,
+) -> Option<GenerationId> {
+    let key = |WriteNumber { generation, count }| (generation, count);
+    let excused: BTreeSet<_> = excused.map(|write| key(write.write_number)).collect();
+    let runs = history.beyond(ours, theirs);
+    let unexcused = runs.filter(|(id, counts)| {
+        // What came before a forgotten generation is unknown, so its writes stand for that too.
+        let hides_parents = history.get(*id).is_none() && *counts.start() == 1;
+        hides_parents || !counts.clone().all(|count| excused.contains(&(*id, count)))
+    });
+    unexcused.last().map(|(id, _)| id)
+}
+
+impl Mirrored {
+    fn in_doubt(&self) -> Doubt {
+        let Mirrored { write_number, blocks, common } = self.clone();
+        Doubt { write_number, blocks, common, finding: Finding::None }
+    }
+}
+
 impl Progress {
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Progress> {
         if bytes.is_empty() {
@@ -176,9 +201,12 @@ impl Progress {
     }
 
     pub(crate) fn doubt_tail(&mut self) {
-        self.doubt.extend(self.tail.drain(..).map(|Mirrored { write_number, blocks, common }| {
-            Doubt { write_number, blocks, common, finding: Finding::None }
-        }));
+        self.doubt.extend(self.tail.drain(..).map(|it| it.in_doubt()));
+    }
+
+    /// What would be in doubt after a cut now.
+    pub(crate) fn unconfirmed(&self) -> Vec<Doubt> {
+        self.doubt.iter().cloned().chain(self.tail.iter().map(Mirrored::in_doubt)).collect()
     }
 
     /// Both volumes have `common`, and all else that this one has is in the tail.

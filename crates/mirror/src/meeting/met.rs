@@ -42,6 +42,13 @@ pub(crate) struct Met {
 }
 
 impl Met {
+    /// And both can record what they hear.
+    pub(crate) fn disks_are_of_one_volume(&self) -> bool {
+        let have_disks =
+            [self.ours, self.theirs].iter().all(|it| it.disk != crate::wire::DiskState::Out);
+        have_disks && !matches!(self.verdict, Verdict::Refuse(_))
+    }
+
     pub(super) fn new(
         versions: &Versions,
         our_hello: &Hello,

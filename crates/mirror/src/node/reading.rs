@@ -59,7 +59,7 @@ impl Node {
                 let version = version.map(Source::Local);
                 unusable.or(version).unwrap_or(Source::Fail(RequestError::NoSuchExport))
             }
-            Export::Copy(id) if versions.snapshots().get(id).is_some_and(|it| !it.is_given_up) => {
+            Export::Copy(id) if versions.is_snapshot_or_base(id) => {
                 let version = versions.fillable_copy(id).map(|it| it.version());
                 let is_here = |&it: &_| !versions.set(Set::Missing(it)).intersects(read.blocks());
                 match (version.filter(is_here), unusable) {
@@ -72,8 +72,9 @@ impl Node {
                 let replica = versions.replica_named(id).filter(|_| !is_fed);
                 let replica = replica.or(versions.former_replica(id));
                 let Some(copy) = versions.catalogue().get(id) else {
+                    let cut = || versions.bases().named_cut().filter(|it| it.0 == id);
                     return unusable
-                        .or(replica.map(Source::Local))
+                        .or(replica.or_else(|| Some(cut()?.1)).map(Source::Local))
                         .unwrap_or(Source::Fail(RequestError::NoSuchExport));
                 };
                 let is_here = |&version: &_| {

@@ -43,6 +43,7 @@ pub(super) const BEFORE_WRITES: &[Chore] = &[
 
 /// These may put a message in order with this turn's writes, or change what the pulse says.
 pub(super) const BEFORE_FEED: &[Chore] = &[
+    Chore::Session(SessionChore::ListBases),
     Chore::Session(SessionChore::ListCopies),
     Chore::Session(SessionChore::ListSnapshots),
     Chore::Session(SessionChore::FetchCopies),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::copies::Common;
+use super::copies::{Common, Others};
 use super::state::Session;
 use crate::api::LinkLoss;
 use crate::feed::Outbound;
@@ -19,6 +19,7 @@ pub(crate) enum SessionChore {
     Marks,
     Switch,
     Decision,
+    ListBases,
     ListCopies,
     ListSnapshots,
     FetchCopies,
@@ -39,9 +40,12 @@ impl Session {
             SessionChore::Marks => self.has_marks_to_send(versions),
             SessionChore::Switch => self.nears_switch(),
             SessionChore::Decision => self.has_to_decide(),
+            SessionChore::ListBases => self.bases.has_news(versions),
             SessionChore::ListCopies => self.copies.has_news(versions),
             SessionChore::ListSnapshots => self.snapshots.has_news(versions),
-            SessionChore::FetchCopies => self.copies.may_fetch(versions, &self.snapshots),
+            SessionChore::FetchCopies => {
+                self.bases.to_fetch().is_some() || self.copies.may_fetch(versions, &self.snapshots)
+            }
             SessionChore::Recording => self.recording.has_work(versions),
             SessionChore::Growth => self.growth.has_work(),
             SessionChore::Surroundings => self.surroundings.has_work(),
@@ -65,6 +69,7 @@ impl Session {
             SessionChore::Marks => self.send_marks(parts),
             SessionChore::Switch => self.switch_if_due(parts)?,
             SessionChore::Decision => self.decide(parts)?,
+            SessionChore::ListBases => self.bases.send_due(versions, out),
             SessionChore::ListCopies if has_disk && self.peer_has_disk() => {
                 self.copies.announce(versions);
                 self.copies.send_due(versions, out);
@@ -72,8 +77,9 @@ impl Session {
             SessionChore::ListSnapshots => self.snapshots.send_due(versions, out),
             SessionChore::FetchCopies => {
                 if let Some(common) = self.common_version(versions) {
-                    let Session { copies, outbound, receiver, snapshots, .. } = self;
-                    copies.fetch(versions, out, outbound, receiver, snapshots, common);
+                    let Session { copies, outbound, receiver, snapshots, bases, .. } = self;
+                    let others = Others { snapshots, base: bases.to_fetch() };
+                    copies.fetch(versions, out, outbound, receiver, others, common);
                 }
             }
             SessionChore::Recording => self.recording.send_due(versions, out),

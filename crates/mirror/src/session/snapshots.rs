@@ -13,9 +13,8 @@ use crate::api::{CommandId, CopyId, Lane, LinkLoss, Refusal};
 use crate::feed::Outbound;
 use crate::meeting::Met;
 use crate::out::Out;
-use crate::verdict::Verdict;
 use crate::versions::{MAX_RELEASED_SNAPSHOTS, MAX_SNAPSHOTS_EVER, Snapshot, Versions, Wish};
-use crate::wire::{DiskState, Holdings, Ordered, SnapshotMessage, Taken, require};
+use crate::wire::{Holdings, Ordered, SnapshotMessage, Taken, require};
 
 #[derive(Default)]
 pub(crate) struct Snapshots {
@@ -42,9 +41,7 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub(super) fn new(met: &Met) -> Snapshots {
-        let have_disks = met.ours.disk != DiskState::Out && met.theirs.disk != DiskState::Out;
-        let are_shared = have_disks && !matches!(met.verdict, Verdict::Refuse(_));
-        Snapshots { are_shared, ..Snapshots::default() }
+        Snapshots { are_shared: met.disks_are_of_one_volume(), ..Snapshots::default() }
     }
 
     /// Neither node has anything left to fetch.

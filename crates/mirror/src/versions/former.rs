@@ -25,7 +25,7 @@ impl Catalogue {
     pub(super) fn describe_formers(&self, contents: &Contents) -> Vec<CopyInfo> {
         let describe = |Former { copy, part_of }: &Former| CopyInfo {
             part_of: Some(*part_of),
-            ..copy.listing.describe(contents, copy.version)
+            ..self.describe_copy(copy, contents)
         };
         self.formers.iter().map(describe).collect()
     }

@@ -316,6 +316,9 @@ impl Versions {
             watermark = missed.chain(peer.tip.write_numbers()).collect();
         }
         self.memo_mut().forget_digests_of_volume();
+        if self.bases().cut().is_some_and(|it| self.history.has(&it.tip, first)) {
+            self.end_cut();
+        }
 
         self.interrupt();
         let doubt = blocks_of(&std::mem::take(&mut self.log.progress_mut().doubt));

@@ -35,9 +35,10 @@ pub(crate) fn blocks_in(size_bytes: u64) -> Option<u32> {
 }
 
 impl Sizes {
-    /// In bytes. A replica is as large as the volume.
+    /// In bytes. A replica is as large as the volume, and a base as its copy.
     pub(super) fn of_copy(&self, catalogue: &Catalogue, id: CopyId, volume_blocks: u32) -> u64 {
-        let copy = self.first_blocks.and_then(|_| catalogue.get(id));
+        let find = |_| catalogue.get(id).or_else(|| catalogue.copies_of_base(id).next());
+        let copy = self.first_blocks.and_then(find);
         let own = copy.and_then(|it| self.copies.get(&fingerprint(&it.listing)));
         offset_of(own.map_or(volume_blocks, |&it| it.min(volume_blocks)))
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use twinvol_store::{BlockSet, Record, VersionId, offset_of};
+use twinvol_store::{BlockSet, VersionId, offset_of};
 
 use super::fetching::{Fillable, Scratch};
 use super::snapshot_list::{
@@ -222,16 +222,8 @@ impl Versions {
         self.snapshots().all().iter().filter_map(Snapshot::version)
     }
 
-    /// An instant can be taken again, so those go first.
-    pub(super) fn in_order_of_giving_up(&self) -> Vec<VersionId> {
-        let snapshots = Vec::from_iter(self.snapshot_versions());
-        let instants = self.space.frozen.keys().filter(|it| !snapshots.contains(it));
-        instants.chain(&snapshots).copied().collect()
-    }
-
-    /// Of an instant or a snapshot.
-    pub(super) fn give_up_for_room(&mut self, version: VersionId) {
-        self.log.append(Record::Drop(version));
+    /// The caller has dropped that version for room. It may be no snapshot's.
+    pub(super) fn note_snapshot_given_up(&mut self, version: VersionId) {
         for id in self.snapshots_where(|it| it.version() == Some(version)) {
             self.give_up_snapshot(id);
         }

@@ -10,6 +10,7 @@ impl Versions {
         self.go_on_making_room();
         self.review_formers();
         self.review_under_holes();
+        self.review_bases();
         self.park_whole_copies();
     }
 
@@ -18,7 +19,8 @@ impl Versions {
         let is_busy = !self.comparisons.is_empty()
             || self.space.awaits_map
             || !self.catalogue.formers.is_empty()
-            || self.has_blocks_under_holes();
+            || self.has_blocks_under_holes()
+            || self.has_bases_to_review();
         if is_busy { Duration::ZERO } else { self.next_parking }
     }
 

@@ -108,6 +108,7 @@ families! {
     Advance(super::advance::AdvanceMessage): several,
     #[serde(with = "tagged")] Generations(super::standing::Generations): one,
     #[serde(with = "tagged")] Surroundings(super::verify::SurroundingsMessage): several,
+    #[serde(with = "tagged")] Bases(super::bases::BaseList): one,
 }
 
 impl Program {

@@ -7,6 +7,7 @@
 
 mod advance;
 mod backups;
+mod bases;
 mod basics;
 mod client;
 mod codec;
@@ -31,6 +32,7 @@ mod verify;
 
 pub(crate) use self::advance::*;
 pub(crate) use self::backups::*;
+pub(crate) use self::bases::*;
 pub(crate) use self::basics::*;
 pub(crate) use self::client::*;
 pub(crate) use self::copies::*;

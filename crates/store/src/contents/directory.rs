@@ -176,7 +176,12 @@ impl Segment {
         } else if a == volume || b == volume {
             let other = if a == volume { b } else { a };
             let begun = sum(0, &|it| it <= other || it == volume);
-            begun.saturating_sub(sum(1, &|it| it < other && it != volume))
+            let items = begun.saturating_sub(sum(1, &|it| it < other && it != volume));
+            // A row whose home a third version has, such as a base, has an item for each of the two.
+            match sum(0, &|it| it == volume) {
+                own if own == 0 || own == items => items,
+                _ => items.min(self.keys.iter().map(|it| u64::from(it.rows)).sum()),
+            }
         } else {
             // A span that has only one of them begins or ends between the two.
             sum(0, &|it| low < it && it <= high && it != volume)

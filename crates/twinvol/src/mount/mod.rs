@@ -33,6 +33,9 @@ pub(super) struct Mount {
     /// As `diff` numbers it; needed only if several have a file system
     #[arg(long, value_name = "NUMBER")]
     partition: Option<u32>,
+    /// Mount its base instead: the volume as both sides had it when that cut began
+    #[arg(long)]
+    base: bool,
 }
 
 #[derive(Args)]
@@ -44,10 +47,22 @@ pub(super) struct Unmount {
     pub(super) path: PathBuf,
 }
 
-pub(super) fn mount(Mount { node, version, path, partition }: &Mount) -> Result<()> {
+pub(super) fn mount(Mount { node, version, path, partition, base }: &Mount) -> Result<()> {
     let directory = node.directory();
     let report = steady_report(&directory)?;
     let (subject, version) = find(&report, version)?;
+    let (subject, version) = match (base, subject) {
+        (true, subject) => {
+            let of = if let Subject::Copy(_) = subject { &version } else { "the two sides" };
+            (Subject::Copy(crate::base::of(&report, &subject)?), format!("the base of {of}"))
+        }
+        (false, subject) => {
+            let is_it =
+                |it: &&CopyReport| matches!(subject, Subject::Copy(id) if it.id == id.to_string());
+            report.copies.iter().filter(is_it).try_for_each(check_whole)?;
+            (subject, version)
+        }
+    };
     let is_new = !path.exists();
     let is_free = || fs::read_dir(path).is_ok_and(|mut it| it.next().is_none());
     // Sales that went there would be gone with the overlay.
@@ -108,7 +123,6 @@ fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
 }
 
 fn of_copy(copy: &CopyReport) -> Result<(Subject, String)> {
-    check_whole(copy)?;
     let id = copy_id(&copy.id).map_err(anyhow::Error::msg)?;
     Ok((Subject::Copy(id), format!("copy {id}")))
 }

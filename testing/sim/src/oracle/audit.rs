@@ -12,7 +12,7 @@ use crate::content::{self, CELLS, WriteId};
 use crate::disk::SimDisk;
 
 /// The write behind each cell of each block, where the block is readable.
-type Contents = Vec<Option<[WriteId; CELLS]>>;
+pub(super) type Contents = Vec<Option<[WriteId; CELLS]>>;
 
 /// A memo knows of every acknowledged write, but not of one in flight that has only been read.
 const ROLLBACK: &str = "a rollback by one write";
@@ -51,6 +51,10 @@ impl Oracle {
                     let objection = known.and_then(|k| k.objection(cell, value, &self.writes));
                     objection.inspect(|it| panic!("copy {} on {side}'s disk has {it}", copy.id));
                 }
+            }
+            if let Some(id) = copy.base.id() {
+                let base = self.export(side, &offline, disk, Export::Copy(id));
+                self.check_base(side, (copy, id), [&base, &contents, &versions[0]]);
             }
             versions.push(contents);
         }
@@ -176,7 +180,7 @@ impl Oracle {
         assert!(lost <= reported, "{side} gives a loss of {lost} blocks as at most {reported}");
     }
 
-    fn export(
+    pub(crate) fn export(
         &self,
         side: Side,
         offline: &Offline,

@@ -12,6 +12,7 @@
 //! | `requests` | Each reply, and what an acknowledgement obliges each disk to hold |
 //! | `links` | Each state that a node claims, and what may pass between the volumes in it |
 //! | `copies` | That a volume is left only for a reason, and that copies stay as they are |
+//! | `bases` | That a base is what both sides had when they parted, and is on both disks |
 //! | `snapshots` | That a snapshot is one instant on both nodes, and stays until it is released or given up |
 //! | `holes` | What a discard writes, and that allocated zeros keep their space |
 //! | `holds` | Who may write to an exclusive volume |
@@ -20,6 +21,7 @@
 //! | `excuses` | Everything that is let pass, and why no pair of nodes could do better |
 
 mod audit;
+mod bases;
 mod copies;
 mod excuses;
 mod holds;
@@ -200,6 +202,8 @@ struct SinceLevel {
     lone_backup: bool,
     promotion: bool,
     divergence: bool,
+    /// A node that was behind has had a write open.
+    write_through: bool,
     /// With those that were still open then.
     writes: usize,
 }
@@ -266,6 +270,7 @@ pub(crate) struct Oracle {
     merged_at: Tick,
     copies: BTreeMap<CopyId, Image>,
     snapshots: snapshots::Snapshots,
+    bases: bases::Bases,
     /// For each copy, the commands to release it that have not been refused.
     releases: BTreeMap<CopyId, u32>,
     damage: Vec<Damage>,
@@ -323,6 +328,7 @@ impl Oracle {
             merged_at: 0,
             copies: BTreeMap::new(),
             snapshots: Default::default(),
+            bases: Default::default(),
             releases: BTreeMap::new(),
             damage: Vec::new(),
             written_over_unread: Pieces::default(),

@@ -175,6 +175,7 @@ mod tests {
             changed_blocks: 1 << 30,
             size_bytes: 1 << 44,
             uri: "u".repeat(256),
+            base: Default::default(),
             created_unix_seconds: 1 << 32,
             complete: true,
             unreadable_blocks: 0,

@@ -3,7 +3,7 @@
 use twinvol_store::Set;
 
 use super::problems::Problems;
-use crate::api::{CopyId, CopyInfo, DoubtCopyInfo, Problem};
+use crate::api::{BaseInfo, CopyId, CopyInfo, DoubtCopyInfo, Problem};
 use crate::node::state::Node;
 use crate::session::Session;
 
@@ -17,7 +17,28 @@ impl Node {
         if !self.phase.peer_has_disk() || versions.is_full() {
             copies.extend(versions.describe_former_replicas());
         }
+        copies.iter_mut().for_each(|it| it.base = self.with_peers(it.base));
         copies
+    }
+
+    /// That of this node's volume and its replica of the peer's, if each has writes of its own.
+    pub fn base_of_sides(&self) -> Option<BaseInfo> {
+        self.parts.versions.base_of_sides().map(|it| self.with_peers(it))
+    }
+
+    /// The name under which this node's volume from before its changed blocks is read, like a copy. That is
+    /// no base, since it may have writes in flight that the peer lacks.
+    pub fn cut(&self) -> Option<CopyId> {
+        self.parts.versions.bases().named_cut().map(|it| it.0)
+    }
+
+    fn with_peers(&self, base: BaseInfo) -> BaseInfo {
+        match (base, self.phase.session()) {
+            (BaseInfo::Lacking(id), Some(it)) if it.bases.is_whole_on_peer(id) => {
+                BaseInfo::Arriving(id)
+            }
+            _ => base,
+        }
     }
 
     /// Oldest first.

@@ -1,0 +1,185 @@
+//! A divergence keeps its base: the version that both sides had when they parted.
+
+use twinvol_mirror::{BaseInfo, Command, CopyId, Export, State};
+use twinvol_sim::Pair;
+use twinvol_sim::Side::{self, A, B};
+
+use crate::{
+    Image, copies, filled_pair, heal_until_both_versions_are_whole, image, millis, only_copy,
+    paused_resync, promote, restart_without_its_last_writes, tight_pair, volume, wins,
+};
+
+#[track_caller]
+fn assert_base(pair: &mut Pair, side: Side, base: BaseInfo, expected: &Image) {
+    let BaseInfo::Whole(id) = base else { panic!("{side} has {base:?}") };
+    assert_eq!(pair.image_on_disk(side, Export::Copy(id)), *expected, "on {side}");
+}
+
+#[track_caller]
+fn assert_base_of_sides(pair: &mut Pair, expected: &Image) {
+    pair.run_for(millis(500));
+    for side in Side::BOTH {
+        let base = pair.node(side).unwrap().base_of_sides().expect("it has diverged");
+        assert_base(pair, side, base, expected);
+    }
+}
+
+#[track_caller]
+fn assert_base_of_copy(pair: &mut Pair, copy: CopyId, expected: &Image) {
+    for side in Side::BOTH {
+        let base = copies(pair, side).iter().find(|it| it.id == copy).unwrap().base;
+        assert_base(pair, side, base, expected);
+    }
+}
+
+#[track_caller]
+fn assert_base_outlasts_resolve(mut pair: Pair, winner: Side, expected: &Image) {
+    heal_until_both_versions_are_whole(&mut pair);
+    assert_base_of_sides(&mut pair, expected);
+    let copy = pair.resolve(winner, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    assert_base_of_copy(&mut pair, copy, expected);
+    pair.check_no_leaks();
+}
+
+/// A has written blocks 1 and 2, and B blocks 2 and 3. They have not met since.
+fn split(seed: u64) -> (Pair, Image) {
+    let mut pair = filled_pair(seed);
+    let base = volume(&mut pair, A);
+    pair.split_writing(A, &[1, 2], &[2, 3]);
+    (pair, base)
+}
+
+fn used_blocks(pair: &Pair, side: Side) -> u64 {
+    pair.status(side).used_bytes / 4096
+}
+
+#[test]
+fn a_base_outlasts_power_losses_flaps_a_second_divergence_and_two_new_disks() {
+    let (mut pair, first_base) = split(1);
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    for block in 4..8 {
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.split_writing(A, &[block], &[block + 1]);
+    }
+    heal_until_both_versions_are_whole(&mut pair);
+    let first = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    (0..32).for_each(|block| _ = pair.write(B, block));
+
+    let second_base = volume(&mut pair, A);
+    pair.split_writing(A, &[1, 9], &[9, 10]);
+    heal_until_both_versions_are_whole(&mut pair);
+    let second = pair.resolve(B, true).unwrap().unwrap();
+    for side in Side::BOTH {
+        pair.heal_until(State::Connected);
+        pair.empty_disk(side);
+        pair.start(side);
+    }
+    pair.heal_until(State::Connected);
+    assert_base_of_copy(&mut pair, first, &first_base);
+    pair.command(A, Command::Release(first)).unwrap();
+    assert_base_of_copy(&mut pair, second, &second_base);
+    pair.check_no_leaks();
+}
+
+#[test]
+fn a_write_in_flight_that_only_one_disk_got_is_in_neither_nodes_base() {
+    for (seed, (side, winner)) in (0..).zip([(A, A), (A, B), (B, A), (B, B)]) {
+        let mut pair = filled_pair(seed);
+        let base = volume(&mut pair, A);
+        restart_without_its_last_writes(&mut pair, side, |pair| {
+            pair.begin_write(A, 5);
+            pair.run_for(millis(50));
+            pair.cut_link();
+        });
+        pair.split_writing(A, &[1, 2], &[2, 3]);
+        assert_eq!(pair.read(side, 5), base[5]);
+        assert_ne!(pair.read(side.peer(), 5), base[5], "the write was to reach one disk");
+        assert_base_outlasts_resolve(pair, winner, &base);
+    }
+}
+
+#[test]
+fn a_write_through_the_peer_in_a_resync_is_in_the_base_of_a_later_divergence() {
+    for winner in Side::BOTH {
+        let mut pair = paused_resync(2, A);
+        let through = pair.write(B, 7);
+        pair.run_for(millis(500));
+        pair.separate();
+        // A client that has seen the peer's volume is not served from this one.
+        pair.power_cycle(B);
+        let base = volume(&mut pair, B);
+        assert_eq!(base[7], through);
+        pair.split_writing(A, &[7, 8], &[2, 9]);
+        pair.limit_resync(None);
+        assert_base_outlasts_resolve(pair, winner, &base);
+    }
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_a_resolve_leaves_the_base_on_both_disks() {
+    for steps in 0..150 {
+        let (mut pair, base) = split(steps);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.start_command(
+            A,
+            Command::Resolve(wins(Side::BOTH[usize::from(steps % 4 > 1)], steps % 3 == 0)),
+        );
+        let limit = pair.now() + millis(1000);
+        (0..steps).for_each(|_| _ = pair.step(limit));
+        pair.power_cycle(Side::BOTH[usize::from(steps % 2 == 1)]);
+        pair.settle();
+        let copy = only_copy(&pair, A).id;
+        assert_base_of_copy(&mut pair, copy, &base);
+    }
+}
+
+#[test]
+fn a_node_whose_peer_is_gone_has_the_base_of_its_replica_and_of_what_a_promotion_sets_aside() {
+    let (mut pair, base) = split(3);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.separate();
+    let replica = only_copy(&pair, A);
+    assert_base(&mut pair, A, replica.base, &base);
+    let own = volume(&mut pair, A);
+    let copy = promote(&mut pair, A, replica.id, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    assert_eq!(image(&mut pair, B, Export::Copy(copy)), own);
+    assert_base_of_copy(&mut pair, copy, &base);
+}
+
+#[test]
+fn flaps_keep_one_base_and_it_goes_once_the_pair_is_level() {
+    let mut pair = paused_resync(4, A);
+    for _ in 0..20 {
+        pair.split_writing(A, &[1, 2, 3], &[]);
+        pair.heal_until(State::Resyncing);
+    }
+    pair.until(|world| world.node(A).unwrap().is_at_rest());
+    assert_eq!(pair.versions_on_disk(A), 2);
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(3000));
+    assert_eq!((pair.versions_on_disk(A), used_blocks(&pair, A)), (1, 32));
+}
+
+#[test]
+fn a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so() {
+    let mut pair = tight_pair(5);
+    let base = volume(&mut pair, A);
+    pair.split_writing(A, &Vec::from_iter(0..32), &[2]);
+    pair.command(A, Command::Snapshot("kept".into())).unwrap();
+    pair.run_for(millis(3000));
+    pair.limit_disk(A, Some(0));
+    (0..24).for_each(|block| _ = pair.write(A, block));
+    assert_eq!(pair.snapshots(A).len(), 1);
+
+    pair.limit_disk(A, None);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    assert_eq!(only_copy(&pair, A).base, BaseInfo::GivenUp);
+    let on_b = only_copy(&pair, B).base;
+    assert_base(&mut pair, B, on_b, &base);
+}
