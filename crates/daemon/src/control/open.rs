@@ -89,12 +89,9 @@ fn speak_nbd(
 }
 
 pub(super) fn send_sides(handle: &Handle, mut socket: &Socket) -> Result<()> {
-    for Side { node, changed, first_write_unix_seconds, .. } in diff::sides(handle)?.1 {
+    for Side { node, changed, .. } in diff::sides(handle)?.1 {
         let set = postcard::to_stdvec(&changed)?;
-        write_line(
-            &mut socket,
-            &Response::Side { node, first_write_unix_seconds, bytes: set.len() },
-        )?;
+        write_line(&mut socket, &Response::Side { node, bytes: set.len() })?;
         socket.write_all(&set)?;
     }
     Ok(())

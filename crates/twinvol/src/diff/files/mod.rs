@@ -1,4 +1,4 @@
-//! `twinvol diff --files`: the files that each side changed. It mounts both versions, as `mount` does.
+//! `twinvol diff --files`: the files that each side changed. It mounts both versions and their base, as `mount` does.
 
 mod changes;
 mod names;
@@ -13,8 +13,11 @@ use rustix::mount::UnmountFlags;
 use serde::Serialize;
 use twinvol_admin::control::client::{Connection, unexpected};
 use twinvol_admin::control::{Query, Response, Subject};
+use twinvol_admin::report::Report;
+use twinvol_admin::report::base::Absence;
 use twinvol_admin::report::diff::blocks_of;
 use twinvol_host::directory::Directory;
+use twinvol_mirror::CopyId;
 use twinvol_store::BlockSet;
 
 use self::changes::{Change, How};
@@ -53,12 +56,18 @@ struct ChangedFile {
 
 struct Side {
     node: String,
-    first_write_unix_seconds: Option<u64>,
     written: BlockSet,
 }
 
+/// The version from which the sides' changes count. A node that has yet to meet its peer has only its own cut.
+fn find_base(report: &Report, sides: usize) -> Result<CopyId, Absence> {
+    let cut = report.cut_id.as_ref().filter(|_| sides == 1).and_then(|it| it.parse().ok());
+    report.base.id().or_else(|reason| cut.ok_or(reason))
+}
+
 pub(crate) fn diff(directory: &Directory, partition: Option<u32>, json: bool) -> Result<()> {
-    let own = Connection::require(directory)?.report()?.status.node;
+    let ask_for_report = || Connection::require(directory)?.report();
+    let own = ask_for_report()?.status.node;
     let open = |side: &Side| {
         Overlay::open(
             directory,
@@ -69,6 +78,9 @@ pub(crate) fn diff(directory: &Directory, partition: Option<u32>, json: bool) ->
     // Again, for the writes that came before the versions stood still.
     let sides = ask_for_sides(directory)?;
     ensure!(sides.len() == overlays.len(), "the link has just come or gone; try again");
+    let base = find_base(&ask_for_report()?, sides.len());
+    let overlay_of_base =
+        base.ok().map(|id| Overlay::open(directory, Subject::Copy(id))).transpose()?;
     let mut files = Vec::from_iter(
         sides.iter().map(|it| SideFiles { node: it.node.clone(), files: Vec::new() }),
     );
@@ -79,30 +91,35 @@ pub(crate) fn diff(directory: &Directory, partition: Option<u32>, json: bool) ->
             "the two sides' partition tables differ; look at each with `twinvol mount`"
         );
     }
+    let nothing = BlockSet::new();
     for place in places.iter().filter(|it| sides.iter().any(|side| side.wrote_to(it))) {
-        let trees =
-            read_trees(&sides, &overlays, place).with_context(|| match place.partition {
-                Some(_) if partition.is_none() => {
-                    "cannot name the files of every partition; choose one with --partition"
-                }
-                _ => "cannot name the files",
-            })?;
-        let changes = match trees.as_array() {
-            Some(both) => changes::between(both).into(),
-            None => vec![changes::alone(&trees[0])],
-        };
+        let of_sides = sides.iter().zip(&overlays).map(|(it, on)| (&it.node[..], &it.written, on));
+        // A file system that was made in the cut has no files in the base.
+        let of_base = overlay_of_base.iter().filter(|it| it.file_system(place).is_ok());
+        let versions = of_sides.chain(of_base.map(|on| ("the base", &nothing, on)));
+        let trees = read_trees(versions, place).with_context(|| match place.partition {
+            Some(_) if partition.is_none() => {
+                "cannot name the files of every partition; choose one with --partition"
+            }
+            _ => "cannot name the files",
+        })?;
+        let changes = sides.iter().zip(&trees).map(|(side, tree)| match trees.get(sides.len()) {
+            _ if !side.wrote_to(place) => Vec::new(),
+            Some(base) => changes::since(base, tree),
+            None => changes::without_base(tree),
+        });
+        let changes = Vec::from_iter(changes);
         for (side, list) in files.iter_mut().enumerate() {
-            let theirs =
-                BTreeSet::from_iter(changes.get(1 - side).into_iter().flatten().map(|it| it.path));
-            list.files.extend(
-                changes[side].iter().map(|it| describe(it, place, theirs.contains(it.path))),
-            );
+            let theirs = changes.get(1 - side).into_iter().flatten();
+            let theirs = BTreeSet::from_iter(theirs.flat_map(Change::paths));
+            let is_common = |it: &Change<'_>| it.paths().any(|path| theirs.contains(path));
+            list.files.extend(changes[side].iter().map(|it| describe(it, place, is_common(it))));
         }
     }
     let mut output = BufWriter::new(io::stdout().lock());
     match json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&Files { sides: files })?)?,
-        false => print(&mut output, &files)?,
+        false => print(&mut output, &files, base.err())?,
     }
     Ok(output.flush()?)
 }
@@ -111,26 +128,27 @@ impl Side {
     fn wrote_to(&self, place: &Place) -> bool {
         self.written.intersects(blocks_of(&place.bytes))
     }
-
-    fn read(&self, overlay: &Overlay, place: &Place) -> Result<changes::Side> {
-        let point = tempfile::TempDir::with_prefix("twinvol-")?;
-        overlay.mount(place, point.path())?;
-        // From here on the mount ends with this process, and nobody else can reach it.
-        let root = fs::File::open(point.path());
-        rustix::mount::unmount(point.path(), UnmountFlags::DETACH)?;
-        drop(point);
-        let root = root?;
-        let since = tree::nanos(self.first_write_unix_seconds.unwrap_or(0).cast_signed(), 0);
-        let tree = Tree::read(&root, &Written { blocks: &self.written, start: place.bytes.start })?;
-        Ok(changes::Side { tree, since: self.wrote_to(place).then_some(since) })
-    }
 }
 
-fn read_trees(sides: &[Side], overlays: &[Overlay], place: &Place) -> Result<Vec<changes::Side>> {
+fn read_tree(written: &BlockSet, overlay: &Overlay, place: &Place) -> Result<Tree> {
+    let point = tempfile::TempDir::with_prefix("twinvol-")?;
+    overlay.mount(place, point.path())?;
+    // From here on the mount ends with this process, and nobody else can reach it.
+    let root = fs::File::open(point.path());
+    rustix::mount::unmount(point.path(), UnmountFlags::DETACH)?;
+    drop(point);
+    Tree::read(&root?, &Written { blocks: written, start: place.bytes.start })
+}
+
+/// Each version comes with its name, and the blocks that were written in it.
+fn read_trees<'a>(
+    versions: impl Iterator<Item = (&'a str, &'a BlockSet, &'a Overlay)>,
+    place: &Place,
+) -> Result<Vec<Tree>> {
     thread::scope(|scope| {
-        let readers = Vec::from_iter(sides.iter().zip(overlays).map(|(side, overlay)| {
+        let readers = Vec::from_iter(versions.map(|(name, written, overlay)| {
             scope.spawn(move || {
-                side.read(overlay, place).with_context(|| format!("on {}", side.node))
+                read_tree(written, overlay, place).with_context(|| format!("on {name}"))
             })
         }));
         readers.into_iter().map(|it| it.join().expect("it does not panic")).collect()
@@ -140,10 +158,10 @@ fn read_trees(sides: &[Side], overlays: &[Overlay], place: &Place) -> Result<Vec
 fn ask_for_sides(directory: &Directory) -> Result<Vec<Side>> {
     let (mut daemon, mut sides) = (Connection::require(directory)?, Vec::new());
     let mut response = daemon.ask(&Query::Sides)?;
-    while let Response::Side { node, first_write_unix_seconds, bytes } = response {
+    while let Response::Side { node, bytes } = response {
         let mut set = vec![0; bytes];
         daemon.read_data(&mut set)?;
-        sides.push(Side { node, first_write_unix_seconds, written: postcard::from_bytes(&set)? });
+        sides.push(Side { node, written: postcard::from_bytes(&set)? });
         response = daemon.next_response()?;
     }
     if matches!(sides.len(), 1 | 2) { Ok(sides) } else { Err(unexpected()) }
@@ -164,11 +182,9 @@ fn describe(change: &Change<'_>, place: &Place, both: bool) -> ChangedFile {
     }
 }
 
-fn print(output: &mut impl Write, sides: &[SideFiles]) -> io::Result<()> {
+fn print(output: &mut impl Write, sides: &[SideFiles], no_base: Option<Absence>) -> io::Result<()> {
     if sides.len() == 1 {
-        eprintln!(
-            "Separated: only this node's changes are known, and not what it removed, until the two have met."
-        );
+        eprintln!("Separated: only this node's changes are known until the two have met.");
     }
     let is_named = |it: &&ChangedFile| it.change != How::Unnamed;
     let mut is_any_unnamed = false;
@@ -182,7 +198,7 @@ fn print(output: &mut impl Write, sides: &[SideFiles]) -> io::Result<()> {
         };
         let has_unnamed = named < files.len();
         let more =
-            if has_unnamed { "; it may have removed more, which cannot be named" } else { "" };
+            if has_unnamed { "; it may have made more changes, which cannot be named" } else { "" };
         is_any_unnamed |= has_unnamed;
         writeln!(output, "{node} changed {named} file(s){note}{more}")?;
         for ChangedFile { change, both, shown, .. } in files {
@@ -190,13 +206,19 @@ fn print(output: &mut impl Write, sides: &[SideFiles]) -> io::Result<()> {
             writeln!(output, "{} {how:<8} {shown}", if *both { '*' } else { ' ' })?;
         }
     }
-    if is_any_unnamed && sides.len() == 2 {
+    if is_any_unnamed {
+        let reason = match no_base {
+            // Nothing records why a node has no cut.
+            Some(Absence::NeverHad) if sides.len() == 1 => {
+                "the disk has needed its room, or the cut began before the upgrade to 0.4.0".into()
+            }
+            Some(reason) => reason.to_string(),
+            None => "it has no file system in that place".into(),
+        };
         writeln!(
             output,
-            "\nunnamed: both sides changed that directory, so neither says which names it had. A file \
-             that one side\nremoved there is not listed if the other removed it too, shows only as \
-             added if the other replaced it,\nand has its new name if the other renamed it. A snapshot \
-             or a backup has the old names."
+            "\nunnamed: only the files with new data are listed, since there is no base to compare \
+             with:\n{reason}."
         )?;
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! All the files of one side, as the kernel shows them once it has replayed the journal.
+//! All the files of one version, as the kernel shows them once it has replayed the journal.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -31,10 +31,8 @@ pub(super) struct Entry {
     pub(super) inode: Inode,
     /// Some of its data is in blocks that this side wrote,
     pub(super) has_new_data: bool,
-    /// or may be, since smaller blocks, or data that is kept in inodes, put several files in one of ours,
+    /// or may be, since smaller blocks, or data that is kept in inodes, put several files in one of ours.
     pub(super) may_have_new_data: bool,
-    /// and some that it shares with no other file is not.
-    pub(super) has_old_data: bool,
     /// A hash of where its data lies, and of any that is kept in its inode. A punched hole or a reflink
     /// changes the contents and writes none of the file's blocks.
     pub(super) layout: u64,
@@ -61,7 +59,7 @@ pub(super) struct Written<'a> {
 /// Sorted by path.
 pub(super) struct Tree(pub(super) Vec<Entry>);
 
-pub(super) fn nanos(seconds: i64, nanos: i64) -> Nanos {
+fn nanos(seconds: i64, nanos: i64) -> Nanos {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanos)
 }
 
@@ -140,14 +138,7 @@ impl Entry {
             links: found.nlink(),
             is_directory: found.is_dir(),
         };
-        Entry {
-            path,
-            inode,
-            has_new_data: false,
-            may_have_new_data: false,
-            has_old_data: false,
-            layout: 0,
-        }
+        Entry { path, inode, has_new_data: false, may_have_new_data: false, layout: 0 }
     }
 
     fn note_extents(&mut self, file: &File, written: &Written<'_>) -> io::Result<()> {
@@ -162,27 +153,20 @@ impl Entry {
             if !extent.fe_flags.contains(FiemapExtentFlags::UNWRITTEN) {
                 (extent.fe_logical, extent.fe_physical, extent.fe_length).hash(&mut layout);
                 let first = written.start + extent.fe_physical;
-                self.note_data(
-                    first..first + extent.fe_length,
-                    extent.fe_flags.contains(FiemapExtentFlags::SHARED),
-                    written,
-                );
+                self.note_data(first..first + extent.fe_length, written);
             }
         }
         self.layout = layout.finish();
         Ok(())
     }
 
-    fn note_data(&mut self, bytes: Range<u64>, is_shared: bool, written: &Written<'_>) {
+    fn note_data(&mut self, bytes: Range<u64>, written: &Written<'_>) {
         let touched = blocks_of(&bytes);
         let [head, tail] =
             [bytes.start, bytes.end].map(|it| !it.is_multiple_of(BLOCK_BYTES as u64));
         let first = touched.start + u32::from(head);
         let own = first..(touched.end - u32::from(tail)).max(first);
-        let (own_new, new) =
-            (written.blocks.count(own.clone()), written.blocks.count(touched.clone()));
-        self.has_new_data |= own_new > 0;
-        self.may_have_new_data |= new > 0;
-        self.has_old_data |= new < touched.len() as u64 && !is_shared;
+        self.has_new_data |= written.blocks.count(own) > 0;
+        self.may_have_new_data |= written.blocks.count(touched) > 0;
     }
 }
