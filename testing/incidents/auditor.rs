@@ -59,8 +59,6 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         assert_eq!(
             changes(&sides[0]),
             [
-                "*unnamed /",
-                "*unnamed /d/",
                 "added /d/blank",
                 "*written /d/gone",
                 "added /link",
@@ -74,22 +72,20 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         assert_eq!(
             changes(&sides[1]),
             [
-                "*unnamed /",
                 "added /\x1b[2J\n\u{fffd}",
-                "*unnamed /d/",
                 "removed /d/empty",
                 "*removed /d/gone",
                 "written /of-b",
                 "*written /sales"
             ]
         );
-        assert_eq!(sides[1]["files"][1]["path_hex"], "2f1b5b324a0aff");
+        assert_eq!(sides[1]["files"][0]["path_hex"], "2f1b5b324a0aff");
     }
     assert_mentions(&pair.a.run("diff", &["--files"]).ok(), r"added    /\u{1b}[2j\n\xff");
 
     let case = MountPoint::new();
-    let look = |node: &Node, name: &str| {
-        node.run("mount", &[name, text(&case.0)]).ok();
+    let look_with = |node: &Node, name: &str, options: &[&str]| {
+        node.run("mount", &[&[name, text(&case.0)], options].concat()).ok();
         assert_mentions(
             &node.run("mount", &[name, text(&case.0)]).refused(),
             "not an empty directory",
@@ -99,8 +95,12 @@ fn each_sides_files_are_named_and_can_be_read(mkfs: &str) {
         node.run("unmount", &[text(&case.0)]).ok();
         sales
     };
+    let look = |node, name: &str| look_with(node, name, &[]);
     assert_eq!([look(&pair.a, "b"), look(&pair.b, "a")], ["base\nb\n", "base\na\n"]);
+    assert_eq!(pair.nodes().map(|it| look_with(it, "a", &["--base"])), ["base\n"; 2]);
     resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    assert_eq!(pair.nodes().map(|it| look_with(it, "b", &["--base"])), ["base\n"; 2]);
+    assert_mentions(&pair.a.run("mount", &["mon", text(&case.0), "--base"]).refused(), "no base");
     assert_eq!(look(&pair.b, "mon"), "base\n");
     assert_eq!(look(&pair.a, "b"), "base\nb\n");
     assert_eq!(look(&pair.b, copy_id(&copy_of(&pair.b, "b"))), "base\nb\n");
@@ -122,7 +122,7 @@ fn each_sides_files_in_xfs_are_named_and_can_be_read_beside_the_live_mount() {
 }
 
 #[test]
-fn a_removal_whose_name_neither_side_has_kept_is_shown_by_its_directory() {
+fn a_removal_whose_name_neither_side_has_kept_is_named_from_the_base() {
     let pair = depot().cuttable().size_bytes(64 * MIB).start();
     let a = Live::new(&pair.a, Some("mkfs.ext4 -b 4096 -I 256"));
     a.run("for d in both emptied one quiet replaced; do mkdir $d; echo base >$d/f; done; sleep 0.02; touch quiet/last");
@@ -130,20 +130,57 @@ fn a_removal_whose_name_neither_side_has_kept_is_shown_by_its_directory() {
     let b = Live::new(&pair.b, None);
     a.run("rm both/f emptied/f one/f replaced/f");
     b.run("rm -r both/f emptied; echo b >replaced/t; mv replaced/t replaced/f");
-    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "unnamed  /one/");
+    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "removed  /one/f");
     pair.rejoin("diverged");
     pair.wait_for_replicas();
 
     let sides = &pair.a.run("diff", &["--files", "--json"]).json()["sides"];
     assert_eq!(
         changes(&sides[0]),
-        ["*unnamed /both/", "*unnamed /emptied/", "removed /one/f", "*unnamed /replaced/"]
+        ["*removed /both/f", "*removed /emptied/f", "removed /one/f", "*removed /replaced/f"]
     );
     assert_eq!(
         changes(&sides[1]),
-        ["*unnamed /both/", "*removed /emptied/", "*unnamed /replaced/", "added /replaced/f"]
+        ["*removed /both/f", "removed /emptied/", "*removed /emptied/f", "*written /replaced/f"]
     );
-    assert_mentions(&pair.b.run("diff", &["--files"]).ok(), "cannot be named");
+    assert!(!pair.b.run("diff", &["--files"]).ok().contains("cannot be named"));
+}
+
+#[test]
+fn changes_just_before_the_cut_and_dates_of_any_age_are_laid_to_the_right_side() {
+    let pair = depot().cuttable().size_bytes(64 * MIB).start();
+    let a = Live::new(&pair.a, Some("mkfs.ext4 -b 4096 -I 256"));
+    a.run("mkdir d; for f in d/f d/g dated log old; do echo base >$f; done; chmod 600 old");
+    pair.separate();
+    let b = Live::new(&pair.b, None);
+    a.run("mv d e; echo a >>e/g; touch -d 2001-01-01 dated; mv log log.1; touch -d 2001-01-01 log");
+    b.run("echo b >>log; touch -d 2001-01-01 log");
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+
+    let sides = &pair.b.run("diff", &["--files", "--json"]).json()["sides"];
+    let of_a = ["touched /dated", "renamed /e/", "written /e/g", "*added /log", "*renamed /log.1"];
+    assert_eq!(changes(&sides[0]), of_a);
+    assert_eq!(changes(&sides[1]), ["*written /log"]);
+}
+
+#[test]
+fn without_a_base_only_the_files_with_new_data_are_named_and_the_gap_is_too() {
+    let pair = depot().cuttable().size_bytes(64 * MIB).start();
+    let a = Live::new(&pair.a, Some("mkfs.ext4 -b 4096 -I 256"));
+    a.run("for f in gone sales same; do echo base >$f; done");
+    pair.separate();
+    a.run("rm gone; echo a >>sales");
+    drop(a);
+    // The free space is now all reserve.
+    pair.a.stop();
+    pair.a.configure("reserve = '100%'");
+    pair.a.start();
+    pair.a.wait_until("it has given its base up", PATIENCE, |it| it["cut_id"].is_null());
+
+    let sides = &pair.a.run("diff", &["--files", "--json"]).json()["sides"];
+    assert_eq!(changes(&sides[0]), ["unnamed /", "written /sales"]);
+    assert_mentions(&pair.a.run("diff", &["--files"]).ok(), "no base to compare with");
 }
 
 fn diverge(pair: &Pair) {
@@ -348,7 +385,7 @@ fn changes_after(mkfs: &str, before: &str, in_the_cut: &str) -> [Vec<String>; 2]
     let alone = of_a();
     pair.rejoin("diverged");
     pair.wait_for_replicas();
-    [alone, of_a()].map(|all| all.into_iter().filter(|it| !it.contains("unnamed")).collect())
+    [alone, of_a()]
 }
 
 #[test]

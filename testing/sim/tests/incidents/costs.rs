@@ -22,6 +22,10 @@ fn roomy_pair_with_format(newest_format: u32) -> Pair {
     setup.config.store = Tuning { newest_format, ..Tuning::default() };
     let mut pair = Pair::level_with(setup);
     (0..32).for_each(|block| _ = pair.write(A, block));
+    // The map keeps spare cells once it has had a second version, as in any cut.
+    pair.split_writing(A, &[0], &[]);
+    pair.run_for(millis(100));
+    pair.heal_until(State::Connected);
     let trim = pair.start_zero(A, 0..96);
     pair.wait_for(trim).unwrap();
     pair.run_for(millis(2000));

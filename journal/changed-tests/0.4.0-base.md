@@ -1,0 +1,12 @@
+# Tests that changed with the base
+
+See [the base](../base.md). A cut now logs a branch and a note, so every simulated cut draws its delays in another order.
+
+| Test | Change | Why |
+|---|---|---|
+| `auditor::each_sides_files_*`, and those with `changes_after` | No `unnamed` line is expected, or filtered out | The base names every removal. All other lines are as before |
+| `auditor::a_removal_whose_name_neither_side_has_kept_*` | It expects each removal by name, and a replaced file as `written` | The same. `without_a_base_only_the_files` has what is left of `unnamed` |
+| `costs::a_lone_write_with_its_mark_*`, and the others with `roomy_pair` | The pair has been through one cut before the count begins. The counts and the 5 ms are unchanged | Its files are meant to need no growth. The map reserves spare cells once it has a second version, with one sync that no write waits for |
+| `comparisons::sales_go_on_while_a_side_that_loses_to_a_backup_*` | It runs without the simulator's rare tenfold delays, and allows 6 ms in place of 8 and 9 | A sale took 8.1 ms, of which 3.6 was one such delay in its own commit. The 9 had been fitted to another such draw |
+| `disks::a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_*` | The node must find its disk full within the same 20 ms. The meeting that follows gets 10 ms of its own | The store asks a disk that has refused it only after a pause, which took 14 of the 20 ms. The meeting takes 5 to 7, so the sum passed by luck. This allows up to 10 ms more in all |
+| `passing_errors::holes_count_as_on_one_disk_*` | The exact count is 3 in both cases, and no longer 4 in a divergence | The fourth hole was the old data of a block that A had overwritten. A now has that in its base |
