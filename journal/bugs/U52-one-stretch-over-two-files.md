@@ -32,7 +32,7 @@ disk now promises the distance.
 Every call gives the same answer in both, since it either has no FIEMAP or names addresses that it maps again. An SSD's own mapping is such a layer. No margin
 helps, because those layers place by the time of a write and not by its offset.
 
-**A disk with no other place.** With under 2 MiB free, or if about 150 tries have found none, the blocks stay until the next check. The only other choice is to refuse sales on a disk that has room for them.
+**A disk with no other place.** With under 2 MiB free beyond what is to move, or if about 150 tries have found none, the blocks stay until the next check. The only other choice is to refuse sales on a disk that has room for them.
 
 ## Tests
 

@@ -99,7 +99,8 @@ pub enum Op {
     /// `fdatasync`.
     Sync { file: File },
     /// `fallocate`: the file covers this range afterwards, and what it held is unchanged. A range of
-    /// `blocks` holds nothing yet. A driver that cannot reserve need only extend that file.
+    /// `blocks` holds nothing yet. A driver that cannot reserve need only extend that file. One of
+    /// `log` holds nothing that is needed, since a driver may move it, and a crash may then lose it.
     Reserve { file: File, offset: u64, bytes: u64 },
     /// Reserves a range inside the file, which may hold data. A driver that cannot does nothing.
     Refill { file: File, offset: u64, bytes: u64 },

@@ -124,9 +124,10 @@ fn decoy(beside: &fs::File, bytes: u64) -> io::Result<fs::File> {
     Ok(decoy)
 }
 
-fn has_room(file: &fs::File) -> bool {
+/// A punch frees nothing of what a snapshot shares, so the room for these bytes must be there besides.
+fn has_room(file: &fs::File, bytes: u64) -> bool {
     rustix::fs::fstatvfs(file)
-        .is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= LEAST_FREE_BYTES)
+        .is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= bytes + LEAST_FREE_BYTES)
 }
 
 impl Files {
@@ -148,7 +149,7 @@ impl Files {
                 for around in WIDENINGS.map(|it| it * STRETCH_BYTES) {
                     let from = check.bytes.start.max(start.saturating_sub(around));
                     let bytes = from..check.bytes.end.min(end + around);
-                    if has_room(self.get(file))
+                    if has_room(self.get(file), bytes.end - bytes.start)
                         && self.move_away(Check { file, bytes }, around > 0)?
                     {
                         continue 'stretches;
@@ -188,6 +189,11 @@ impl Files {
         else {
             return Ok(true);
         };
+        // Nor may the only instance be at stake.
+        let main = File::MAIN.into_iter().find(|it| it.twin() == Some(file));
+        if main.is_some_and(|file| run(Op::Read { file, offset, bytes }).is_err()) {
+            return Ok(true);
+        }
         if as_one {
             let placed = placed_within(self.get(file), offset..end).unwrap_or_default();
             let runs = placed.chunk_by(|one, next| one.bytes.end == next.bytes.start);
@@ -201,7 +207,7 @@ impl Files {
                 let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 let is_punched = fallocate(self.get(file), punch, start, end - start).is_ok();
                 // Most file systems hand out no block that was freed a moment ago. Others need a decoy.
-                if is_punched && tries > 0 && has_room(self.get(file)) {
+                if is_punched && tries > 0 && has_room(self.get(file), end - start) {
                     decoys.extend(decoy(self.get(file), STRETCH_BYTES));
                 }
                 let reserve =
@@ -217,8 +223,8 @@ impl Files {
             }
         }
         drop(decoys);
-        // The log's new space holds nothing yet.
-        if file != File::Log && !moved.is_empty() {
+        // The log's new space is not worth writing, if it is blank.
+        if !moved.is_empty() && (file != File::Log || data.iter().any(|&it| it != 0)) {
             let index = |it| usize::try_from(it - offset).expect("it is a few stretches");
             let parts = vec![data.slice(index(moved.start)..index(moved.end))];
             run(Op::WriteDurably { file, offset: moved.start, parts })?;
