@@ -15,7 +15,8 @@ const FS_IOC_FIEMAP: Opcode = opcode::read_write::<Header>(b'f', 11);
 const EXTENT_UNPLACED: u32 = 0x2 | 0x4 | 0x8 | 0x100;
 const EXTENT_UNWRITTEN: u32 = 0x800;
 const EXTENT_SHARED: u32 = 0x2000;
-const EXTENTS_PER_CALL: u32 = 256;
+/// They lie on the stack, of which a thread that writes has touched only a little.
+const EXTENTS_PER_CALL: u32 = 32;
 
 #[repr(C)]
 #[derive(Default)]
