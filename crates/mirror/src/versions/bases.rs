@@ -231,6 +231,21 @@ impl Bases {
         }
     }
 
+    /// A new version that is `common`, but for its missing blocks, if the cut is provably that near to it.
+    pub(super) fn branch_cut(
+        &self,
+        store: &mut Store,
+        history: &History,
+        common: &Tip,
+    ) -> Option<VersionId> {
+        let blocks = self.cut.as_ref()?.apart_from(common, &self.covers, history)?;
+        let version = store.branch(self.cut_version()?);
+        if !blocks.is_empty() {
+            store.log(Record::Edit { set: Set::Missing(version), op: SetOp::Union, blocks });
+        }
+        Some(version)
+    }
+
     fn position_of(&self, tip: &Tip, history: &History) -> Option<usize> {
         let is_it = |it: &Base| history.contains(&it.tip, tip) && history.contains(tip, &it.tip);
         self.all().iter().position(is_it)
@@ -246,15 +261,10 @@ impl Bases {
                 self.all().len() - 1
             })
         })?;
-        let cut = self.cut.as_ref().filter(|_| self.all()[position].held == Held::No);
-        if let Some((cut, blocks)) =
-            cut.and_then(|it| Some((it, it.apart_from(tip, &self.covers, history)?)))
-        {
+        let is_proved = |it: &Cut| it.apart_from(tip, &self.covers, history).is_some();
+        if self.all()[position].held == Held::No && self.cut.as_ref().is_some_and(is_proved) {
             // The cut stays, since the peer's writes may turn out to have been in flight only.
-            let version = cut.version.map(|it| store.branch(it));
-            if let Some(version) = version.filter(|_| !blocks.is_empty()) {
-                store.log(Record::Edit { set: Set::Missing(version), op: SetOp::Union, blocks });
-            }
+            let version = self.branch_cut(store, history, tip);
             self.proved.bases[position].held = version.map_or(Held::GivenUp, Held::In);
             self.save(store);
         }
