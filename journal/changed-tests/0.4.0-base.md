@@ -10,3 +10,11 @@ See [the base](../base.md). A cut now logs a branch and a note, so every simulat
 | `comparisons::sales_go_on_while_a_side_that_loses_to_a_backup_*` | It runs without the simulator's rare tenfold delays, and allows 6 ms in place of 8 and 9 | A sale took 8.1 ms, of which 3.6 was one such delay in its own commit. The 9 had been fitted to another such draw |
 | `disks::a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_*` | The node must find its disk full within the same 20 ms. The meeting that follows gets 10 ms of its own | The store asks a disk that has refused it only after a pause, which took 14 of the 20 ms. The meeting takes 5 to 7, so the sum passed by luck. This allows up to 10 ms more in all |
 | `passing_errors::holes_count_as_on_one_disk_*` | The exact count is 3 in both cases, and no longer 4 in a divergence | The fourth hole was the old data of a block that A had overwritten. A now has that in its base |
+
+A replica now starts from the base, so a divergence fetches only what the other side wrote.
+
+| Test | Change | Why |
+|---|---|---|
+| `costs::a_flap_while_diverged_*`, `costs::with_whole_replicas_*`, `divergence::both_nodes_show_how_much_*`, and on real daemons `divergence::a_divergence_is_held_through_restarts_*` | Each exact count is smaller, by the blocks that only the fetching side had written | That is the gain |
+| `replicas::status_the_metrics_and_the_page_*` | The same. It overwrites 256 unfetched blocks in place of 768, so that 512 are still left to be shown | `a` now has 768 on one disk, and not 1,280 |
+| `room::two_full_disks_*` | The volume has 48 blocks in place of 32, and all are overwritten | Both assert that the disks fill. With some seeds, the stores' spare room now took all 32 |

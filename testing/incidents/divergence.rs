@@ -55,8 +55,8 @@ fn assert_copies(pair: &Pair, expected: &[&Record]) {
 fn a_divergence_is_held_through_restarts_with_both_sides_writable() {
     let (pair, mut on_a, mut on_b) = diverged();
     pair.wait_for_replicas();
-    // Each node fetches the other's version of the 400 blocks that either wrote, and no more.
-    assert_eq!(pair.resync_bytes(), 2 * 400 * BLOCK);
+    // Each node fetches the blocks that the other wrote, and no more.
+    assert_eq!(pair.resync_bytes(), (300 + 200) * BLOCK);
     for side in Side::BOTH {
         on_a.write(&pair.a, 500..510);
         on_b.write(&pair.b, 505..520);

@@ -122,11 +122,12 @@ fn status_the_metrics_and_the_page_show_how_much_of_each_version_is_on_one_disk_
     let [mut on_a, _] = both_write(&pair, [768, 1280]);
     pair.limit_resync(PAUSE);
     pair.rejoin("diverged");
-    // Where only `b` wrote, it no longer has what `a` still serves.
-    pair.nodes().iter().for_each(|node| assert_on_one_disk(node, 1280, 1280));
+    // Where only `b` wrote, its base has what `a` still serves.
+    assert_on_one_disk(&pair.a, 768, 1280);
+    assert_on_one_disk(&pair.b, 1280, 768);
 
     // New writes are on both disks at once, even those over blocks that have yet to be fetched.
-    on_a.write(&pair.a, (0..768).chain(5000..6000));
+    on_a.write(&pair.a, (0..256).chain(5000..6000));
     assert_on_one_disk(&pair.a, 512, 1280);
     assert_on_one_disk(&pair.b, 1280, 512);
     let (status, page) = (pair.a.run("status", &[]).ok(), http_get(&pair.a, "/"));

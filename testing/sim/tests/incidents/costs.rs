@@ -181,11 +181,11 @@ fn a_flap_while_diverged_resends_only_what_changed_in_it() {
     let mut pair = diverged_pair(4);
     Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 8));
     pair.run_for(millis(500));
-    // Each side fetches the other's version of every block that either wrote.
-    assert_eq!(blocks_copied(&pair), 6);
+    // Each side fetches the blocks that the other wrote.
+    assert_eq!(blocks_copied(&pair), 4);
     pair.split_writing(A, &[9], &[10, 11]);
     heal_until_both_versions_are_whole(&mut pair);
-    assert_eq!(blocks_copied(&pair), 9);
+    assert_eq!(blocks_copied(&pair), 7);
 }
 
 #[test]
@@ -195,6 +195,6 @@ fn with_whole_replicas_a_resolve_moves_no_data() {
         pair.resolve(winner, merge).unwrap().unwrap();
         pair.heal_and_settle();
         let of_copies = Side::BOTH.map(|side| pair.status(side).counters.copy_bytes_sent_total);
-        assert_eq!((blocks_copied(&pair), of_copies), (6, [0, 0]), "{winner} wins; merge: {merge}");
+        assert_eq!((blocks_copied(&pair), of_copies), (4, [0, 0]), "{winner} wins; merge: {merge}");
     }
 }

@@ -38,14 +38,14 @@ fn both_nodes_show_how_much_of_each_version_is_on_one_disk_and_it_is_what_moves(
         let status = pair.status(side);
         [status.unmirrored_blocks, status.peer_unmirrored_blocks, status.resync_remaining_blocks]
     };
-    // A block that only one side rewrote is on one disk in its old version too.
-    assert_eq!([shown(&pair, A), shown(&pair, B)], [[30, 30, 60]; 2]);
+    // The old version of a block that only one side rewrote is in that side's base.
+    assert_eq!([shown(&pair, A), shown(&pair, B)], [[20, 16, 36], [16, 20, 36]]);
     pair.limit_resync(Some(64 << 10));
     pair.run_for(millis(500));
     let totals = Side::BOTH.map(|side| pair.status(side).resync_total_blocks);
     pair.run_for(millis(5000));
     assert_eq!([shown(&pair, A), shown(&pair, B)], [[0; 3]; 2]);
-    assert_eq!((totals, blocks_copied(&pair)), ([60; 2], 60));
+    assert_eq!((totals, blocks_copied(&pair)), ([36; 2], 36));
 
     pair.split_writing(A, &[1, 2, 3], &[4]);
     assert_eq!(Side::BOTH.map(|side| pair.status(side).unmirrored_blocks), [3, 1]);
