@@ -88,4 +88,4 @@ midway. Each then restored equal.
 ## Not done
 
 - MinIO of January 2025 was the only server. With the manual's policy it refuses a delete, and a write outside `sent/`. It cannot demand `If-None-Match`, so there only versioning stops an overwrite from destroying anything.
-- The unit was verified, and its command run as its user, but not under a running systemd.
+- The unit was verified, and its command run as its user, but not under a running systemd. The guests' scenario `backups` is for that, and has no result yet: its one run was cut off by a time limit of four minutes.
