@@ -197,6 +197,29 @@ fn busy_readers_do_not_starve_a_large_write() {
     });
 }
 
+/// Beside short writes, reads and long writes wait for their turn. A disconnect must not overtake them.
+#[test]
+fn requests_that_wait_beside_short_writes_are_all_carried_out_before_a_disconnect() {
+    let pair = depot().start();
+    let script = "
+def data(at): return bytes([at + 1]) * (1 << 20)
+h.pwrite(data(99)[:4096], 99 << 20)
+reads, cookies = [nbd.Buffer(4096) for _ in range(512)], []
+for at in range(16):
+    cookies += [h.aio_pwrite(data(at)[:4096], (20 + at) << 20), h.aio_pwrite(data(at), at << 20)]
+    cookies += [h.aio_pread(it, 99 << 20) for it in reads[at::16]]
+h.shutdown()
+assert all(map(h.aio_command_completed, cookies))
+assert all(it.to_bytearray() == data(99)[:4096] for it in reads)";
+    nbdsh(&pair.a.uri(), &[], script);
+    let mut reader = pair.b.reader();
+    for at in 0..16 {
+        let (offset, byte) = (u64::from(at) * MIB, at + 1);
+        assert!(reader.read(offset, 1 << 20).unwrap().iter().all(|it| *it == byte));
+        assert_eq!(reader.read(offset + 20 * MIB, 4096).unwrap(), [byte; 4096]);
+    }
+}
+
 #[test]
 fn a_pause_of_the_daemon_does_not_make_a_client_pass_for_stalled() {
     let pair = depot().start();
