@@ -256,6 +256,11 @@ impl Live {
         self.several.iter_mut().for_each(|several| several.paths.review(now));
     }
 
+    /// Other paths may have records to send again.
+    pub(super) fn has_sent_all(&self) -> bool {
+        self.outbox.is_empty() && self.several.is_none()
+    }
+
     /// One write on each connection that has something to send.
     pub(super) fn send(&mut self, staging: &mut Vec<u8>, take: impl Fn(&mut Outbox, &mut Vec<u8>)) {
         if let Some(loan) = &self.loan {
