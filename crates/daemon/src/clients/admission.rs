@@ -1,6 +1,6 @@
 //! **A short write never waits behind a whole queue of reads, or of long writes.**
 //!
-//! While short writes are being made, the other two kinds wait here, in a line for each client, and the
+//! While there is a stream of short writes, the other two kinds wait here, in a line for each client, and the
 //! clients take turns. That holds within one connection too, since NBD's requests have no order.
 //!
 //! - A read costs the event loop's time, so each turn takes only a few.
@@ -13,18 +13,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::ClientId;
+use twinvol_mirror::{ClientId, SHORT_WRITE_BYTES, STREAM_GAP, WRITE_PIECE_BYTES};
 use twinvol_nbd::Command;
 
-const SHORT_BYTES: usize = 64 << 10;
-/// The node itself makes a longer write in pieces, beside short ones.
-const LONGEST_AT_ONCE: usize = 1 << 20;
-/// A stream of commits counts. The odd short write is not worth slowing all else for.
-const COMPANY_LASTS: Duration = Duration::from_millis(100);
 /// A read costs as much as so many more bytes of it would.
 const READ_OVERHEAD_BYTES: usize = 12 << 10;
 const READ_BYTES_PER_TURN: usize = 256 << 10;
-const WINDOW_BYTES: Range<usize> = 256 << 10..64 << 20;
+/// With two at a time, the node sees that they queue, and makes them in pieces.
+const WINDOW_BYTES: Range<usize> = 2 * WRITE_PIECE_BYTES..64 << 20;
 const SLOWDOWN: u32 = 3;
 /// The least wait is measured anew so often, from the smallest window.
 const EPOCH: Duration = Duration::from_secs(5);
@@ -45,8 +41,8 @@ impl Kind {
     pub(super) fn of(command: &Command) -> Kind {
         match command {
             Command::Read { length, .. } => Kind::Read(READ_OVERHEAD_BYTES + *length as usize),
-            Command::Write { data, .. } if data.len() <= SHORT_BYTES => Kind::ShortWrite,
-            Command::Write { data, .. } => Kind::LongWrite(data.len().min(LONGEST_AT_ONCE)),
+            Command::Write { data, .. } if data.len() <= SHORT_WRITE_BYTES => Kind::ShortWrite,
+            Command::Write { data, .. } => Kind::LongWrite(data.len().min(WRITE_PIECE_BYTES)),
             _ => Kind::Other,
         }
     }
@@ -135,7 +131,7 @@ impl<T> Admission<T> {
                 self.long_writes.push(client, bytes, request)
             }
             Kind::ShortWrite => {
-                self.company_until = now + COMPANY_LASTS;
+                self.company_until = now + STREAM_GAP;
                 return Some(request);
             }
             _ => return Some(request),
@@ -202,7 +198,7 @@ impl<T> Admission<T> {
     }
 
     fn steer(&mut self, now: Duration, took: Duration) {
-        self.company_until = now + COMPANY_LASTS;
+        self.company_until = now + STREAM_GAP;
         if now >= self.epoch_ends {
             self.least_waits = [Duration::MAX, self.least_waits[0]];
             (self.epoch_ends, self.window_bytes) = (now + EPOCH, WINDOW_BYTES.start);
@@ -249,7 +245,7 @@ mod tests {
     #[test]
     fn nothing_waits_while_there_are_no_short_writes() {
         let mut it = beside_a_commit();
-        assert_eq!([PAGE, MIB].map(|kind| it.arrive(COMPANY_LASTS, 1, kind, 7)), [Some(7); 2]);
+        assert_eq!([PAGE, MIB].map(|kind| it.arrive(STREAM_GAP, 1, kind, 7)), [Some(7); 2]);
         assert_eq!(it.deadline(), Duration::MAX);
     }
 

@@ -14,10 +14,12 @@ use twinvol_store::BLOCK_BYTES;
 use super::tries::Tries;
 use crate::change::Span;
 
-const SHORT_BYTES: usize = 64 << 10;
+pub const SHORT_WRITE_BYTES: usize = 64 << 10;
 const LONG_BYTES: usize = 1 << 20;
-/// 256 KiB.
 const DATA_BLOCKS: u32 = 64;
+pub const WRITE_PIECE_BYTES: usize = DATA_BLOCKS as usize * BLOCK_BYTES;
+/// Writes that are no further apart make a stream.
+pub const STREAM_GAP: Duration = Duration::from_millis(100);
 /// Each piece takes a commit, so long writes that have the volume to themselves go whole.
 const COMPANY_LASTS: Duration = Duration::from_secs(10);
 
@@ -25,17 +27,32 @@ const COMPANY_LASTS: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Company {
     until: Duration,
+    /// The same for a stream of them, and for one of longer writes that overlap in time.
+    stream_until: Duration,
+    queue_until: Duration,
 }
 
 impl Company {
     pub(super) fn note(&mut self, now: Duration, blocks: &Range<u32>) {
-        if (1..=SHORT_BYTES / BLOCK_BYTES).contains(&blocks.len()) {
-            self.until = now + COMPANY_LASTS;
+        if (1..=SHORT_WRITE_BYTES / BLOCK_BYTES).contains(&blocks.len()) {
+            (self.until, self.stream_until) = (now + COMPANY_LASTS, now + STREAM_GAP);
         }
     }
 
-    pub(super) fn pieces_for(&self, now: Duration, span: &Span) -> Pieces {
-        let cuts_data = now < self.until && span.body.data_bytes() > LONG_BYTES;
+    /// A write of up to 1 MiB that comes alone may be a commit itself, and goes whole.
+    pub(super) fn pieces_for<'a>(
+        &mut self,
+        now: Duration,
+        span: &Span,
+        mut under_way: impl Iterator<Item = &'a Span>,
+    ) -> Pieces {
+        let bytes = span.body.data_bytes();
+        let holds_up_stream = now < self.stream_until && bytes > WRITE_PIECE_BYTES;
+        if holds_up_stream && under_way.any(|it| it.body.data_bytes() >= WRITE_PIECE_BYTES) {
+            self.queue_until = now + STREAM_GAP;
+        }
+        let cuts_data =
+            (now < self.until && bytes > LONG_BYTES) || (holds_up_stream && now < self.queue_until);
         Pieces { cuts_data, ..Pieces::default() }
     }
 }
@@ -115,5 +132,25 @@ impl Pieces {
         let place = self.done.iter().position(|it| it.mirrored_in != Some(session))?;
         let Done { span, write_number, .. } = self.done.remove(place);
         Some((span, Tries::of(write_number)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change::Body;
+
+    #[test]
+    fn a_megabyte_is_cut_only_in_a_queue_beside_a_stream_of_short_writes() {
+        let long = Span { offset: 0, body: Body::Data(vec![1; LONG_BYTES].into()) };
+        let mut company = Company::default();
+        let mut cuts = |millis, has_short, under_way: &[&Span]| {
+            let now = Duration::from_millis(millis);
+            company.note(now, &(0..u32::from(has_short)));
+            company.pieces_for(now, &long, under_way.iter().copied()).cuts_data
+        };
+        assert!(!cuts(0, false, &[&long]) && !cuts(1, true, &[]));
+        assert!(cuts(2, true, &[&long]) && cuts(3, true, &[]));
+        assert!(!cuts(200, true, &[]) && !cuts(400, false, &[&long]));
     }
 }
