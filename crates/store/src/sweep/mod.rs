@@ -93,6 +93,8 @@ pub(crate) struct Sweep {
     /// The most cells that a visit has had to do without.
     lacking_cells: u64,
     has_chores: bool,
+    /// See [`Pace::depth_for`].
+    depth_for_latency: usize,
     /// It leaves the disk to a burst of writes.
     is_yielding: bool,
     /// It leaves them the spare slots, until there are more.
@@ -171,12 +173,18 @@ impl Sweep {
     /// How many operations may begin.
     fn allowed(&self) -> usize {
         let running: usize = self.outputs().map(|it| it.running).sum();
-        if self.is_yielding || running > self.depth() / 2 { 0 } else { self.depth() - running }
+        let depth = self.depth() + self.depth_for_latency;
+        if self.is_yielding || running + self.depth().div_ceil(2) > depth {
+            0
+        } else {
+            depth - running
+        }
     }
 
     /// Does one short slice of work. The caller logs the end of a visit.
     pub(crate) fn poll(&mut self, parts: &mut Parts) -> Result<Option<Ended>, DiskError> {
         self.has_chores = false;
+        self.depth_for_latency = self.pace.depth_for(parts.io.quickest_read.get(), parts.paging);
         if self.lacking_cells > 0 && parts.space.available(File::Map) >= self.lacking_cells {
             self.lacking_cells = 0;
             self.hear(parts.commits.logged, true);

@@ -76,7 +76,6 @@ fn a_log_that_cannot_grow_slows_sales_but_does_not_stop_them() {
 
 /// U90.
 #[test]
-#[should_panic = "none for"]
 fn a_log_that_cannot_grow_stops_no_sales_whichever_blocks_they_write() {
     for seed in 0..40 {
         let mut rig = store_with_log_of(20_000);
@@ -109,4 +108,44 @@ fn data_that_is_overwritten_under_a_visit_is_not_taken_for_damaged() {
         assert_eq!(rig.store.contents.notes(crate::unmoved::NOTES).count(), 0);
     }
     assert!(rig.store.sweep.visits_made > 0);
+}
+
+/// U10. Each operation takes 2.5 ms, however many there are at once.
+#[test]
+fn a_distant_disk_carries_the_peak_without_a_wait() {
+    const LATENCY: Duration = Duration::from_micros(2500);
+    /// 16,000 a second.
+    const WRITES: usize = 40;
+    let mut tuning = Tuning::default();
+    (tuning.paging.burst, tuning.paging.page_bytes) = (200 * LATENCY, 800);
+    tuning.paging.geometry.cell_blocks = 16;
+    let (mut rig, places) = (Rig::new(ALL.end, tuning), 30_000);
+    (0..places).step_by(200).for_each(|it| rig.write((it..it + 200).map(|block| (block, 1))));
+    rig.sweep_all();
+    rig.restart();
+    let (mut waiting, block) = (0, data(2));
+    for turn in 0..2000 {
+        waiting += WRITES;
+        while waiting > 0 && rig.store.room(1) == Room::Yes {
+            let volume = rig.store.contents().volume();
+            rig.store.write(volume, rig.rng.u32(..places), block.clone(), Mark::Common);
+            waiting -= 1;
+        }
+        (0..64).for_each(|_| rig.poll());
+        rig.now += LATENCY;
+        (0..rig.outstanding.len()).for_each(|_| rig.complete(0));
+        let (is_steady, pace) = (turn >= 400, &rig.store.sweep.pace);
+        assert!(!is_steady || !pace.is_pressed(), "the log has run short in turn {turn}");
+        assert!(!is_steady || waiting == 0, "{waiting} writes wait in turn {turn}");
+    }
+}
+
+/// U100.
+#[test]
+fn a_log_that_was_refused_room_grows_again_once_the_disk_has_some() {
+    let mut rig = store_with_log_of(1 << 24);
+    rig.sweep_all();
+    rig.store.disk_has_room_for(1 << 40);
+    let sales = sales_after_a_burst(&mut rig, BURST_TICKS);
+    assert_eq!(sales.iter().filter(|&&it| it < SALES_PER_TICK).count(), 0);
 }

@@ -33,8 +33,7 @@ fn full_disks() {
 #[test]
 fn the_sweep_and_large_sets() {
     run_again(&["floods::", "pace::", "parking::", "sparse::", "sweeping::"]);
-    // The one with a log that cannot grow fails: U90.
-    run_again(&["bursts::no_sale", "bursts::sales_go_on", "bursts::data"]);
+    run_again(&["bursts::"]);
 }
 
 #[test]

@@ -19,21 +19,27 @@ const READS_PER_TICK: usize = 4;
 struct LivedIn {
     rig: Rig,
     ticks: u32,
+    reads_per_tick: usize,
     written: BTreeMap<u32, u32>,
 }
 
 impl LivedIn {
     fn new() -> LivedIn {
+        LivedIn::with_burst_of(50)
+    }
+
+    fn with_burst_of(ticks: u32) -> LivedIn {
         let mut tuning = Tuning::default();
         let paging = &mut tuning.paging;
         (paging.geometry, paging.page_bytes) = (Geometry { zone_blocks: 4, cell_blocks: 2 }, 800);
         (paging.min_log_blocks, paging.max_log_blocks) = (LOG_BLOCKS, LOG_BLOCKS / 4 * 5);
         (paging.record_reserve_blocks, paging.unjournaled_blocks) = (64, 32);
-        paging.burst = 50 * TICK;
+        paging.burst = ticks * TICK;
         let mut rig = Rig::new(ALL.end, tuning);
         ALL.step_by(200).for_each(|first| rig.write((first..first + 200).map(|it| (it, 1))));
         rig.sweep_all();
-        let mut store = LivedIn { rig, ticks: 1, written: BTreeMap::new() };
+        let mut store =
+            LivedIn { rig, ticks: 1, reads_per_tick: READS_PER_TICK, written: BTreeMap::new() };
         (0..2000).for_each(|_| store.tick(2, ALL));
         store
     }
@@ -47,7 +53,7 @@ impl LivedIn {
             rig.store.write(rig.store.contents().volume(), block, data(self.ticks), Mark::Common);
             self.written.insert(block, self.ticks);
         }
-        rig.tick_on_slow_disk(TICK, READS_PER_TICK, |_| {});
+        rig.tick_on_slow_disk(TICK, self.reads_per_tick, |_| {});
     }
 
     fn scattered_puts(&self) -> usize {
@@ -64,6 +70,17 @@ fn a_busy_part_does_not_drive_the_sweep_through_older_writes_but_those_go_in_the
     assert!(store.scattered_puts() > backlog / 3, "{} of {backlog}", store.scattered_puts());
     (0..2 * LOG_BLOCKS).for_each(|_| store.tick(8, BUSY));
     assert_eq!(store.scattered_puts(), 0);
+}
+
+/// U14. The log cannot hold what a burst's time brings, on top of its lap.
+#[test]
+fn a_busy_part_is_swept_sooner_rather_than_let_the_log_run_short() {
+    let mut store = LivedIn::with_burst_of(330);
+    store.reads_per_tick = 12;
+    for _ in 0..LOG_BLOCKS / 4 {
+        store.tick(8, BUSY.start..BUSY.start + 5000);
+        assert!(!store.rig.store.sweep.pace.is_pressed(), "in tick {}", store.ticks);
+    }
 }
 
 #[test]
