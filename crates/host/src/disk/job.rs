@@ -97,6 +97,15 @@ impl Job {
         }
     }
 
+    pub(super) fn is_durable_write(&self) -> bool {
+        matches!(self.action, Action::Write { flags, .. } if !flags.is_empty())
+    }
+
+    /// A durable write of a commit or its echo, through the descriptor that has the file's lock.
+    pub(super) fn is_commit(&self) -> bool {
+        self.is_durable_write() && File::LOGS.contains(&self.file) && self.log_writer == 0
+    }
+
     pub(super) fn is_sync(&self) -> bool {
         matches!(self.action, Action::Sync)
     }
