@@ -14,7 +14,8 @@ Fetched blocks went through the log, as fast as they came. The sweep follows 15 
 ## Fix
 
 [A fetch stays only a little ahead of the sweep](../fetch-past-the-log.md).
+On a disk with a long latency, the sweep also had too little going at once: see [its pace](../sweep-pace.md).
 
 ## Tests
 
-`a_replica_stays_out_of_the_log_through_crashes`, `a_copy_stays_out_of_the_log` and `flaps_undo_nothing_that_has_arrived`.
+`a_distant_disk_carries_the_peak`, `a_replica_stays_out_of_the_log_through_crashes`, `a_copy_stays_out_of_the_log` and `flaps_undo_nothing_that_has_arrived`.
