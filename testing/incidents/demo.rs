@@ -22,6 +22,7 @@ fn the_demo_tells_its_story_keeps_the_pair_running_and_cleans_up() {
     let story = story();
     let uris = Vec::from_iter(story.split_whitespace().filter_map(|word| word.parse().ok()));
     assert!(demo.exit_status().is_none() && uris.len() >= 2, "{story}");
+    assert_mentions(&story, "is recovered");
     for uri in &uris {
         assert_eq!(Client::connect(uri, PATIENCE).unwrap().size_bytes(), 4 * TIB);
     }

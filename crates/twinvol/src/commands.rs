@@ -13,6 +13,7 @@ use super::import::Import;
 use super::joining::{Invite, Join};
 use super::mount::{Mount, Unmount};
 use super::operators::OperatorCommand;
+use super::recover::Recover;
 use super::service::ServiceCommand;
 use super::settle::Settle;
 
@@ -129,6 +130,11 @@ pub(super) enum Command {
     Mount(Mount),
     /// Undo a `mount`, and forget all that was written there
     Unmount(Unmount),
+    /// List what the losing side did to a database, row by row, with SQL to put it back
+    ///
+    /// It compares the loser and the winner with their base, on overlays, and never writes to the live
+    /// database. It needs root, and also works before `resolve`. If the list has gaps, it exits 1.
+    Recover(Recover),
     /// Record, on both nodes, that a copy's sales have been dealt with
     ///
     /// Until then the fleet lists the pair as unsettled, and `fleet release` skips the copy.

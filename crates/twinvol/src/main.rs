@@ -27,6 +27,7 @@ mod joining;
 mod manual;
 mod mount;
 mod operators;
+mod recover;
 mod recovery;
 mod service;
 mod set;
@@ -130,6 +131,7 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(args) => backup::restore(&args),
         Command::Mount(args) => mount::mount(&args),
         Command::Unmount(args) => mount::unmount(&args.path),
+        Command::Recover(args) => recover::recover(&args),
         Command::Settle(args) => settle::settle(&args),
         Command::CheckUpgrade(node) => upgrade::check(&node.directory()),
         Command::Manuals { share } => manual::write_all(&share),

@@ -6,11 +6,13 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest;
 use clap::Args;
-use twinvol_admin::control::Query;
 use twinvol_admin::control::client::{self, Connection};
+use twinvol_admin::control::{Query, Subject};
+use twinvol_admin::report::CopyReport;
+use twinvol_host::directory::Directory;
 use twinvol_mirror::{CopyId, EvidenceFile, Refusal};
+use twinvol_recover::case::{self, Case, Origin};
 
 use crate::args::{Node, copy_id};
 use crate::mount::readings;
@@ -22,8 +24,8 @@ pub(super) struct Settle {
     /// As `copies` lists it
     #[arg(value_parser = copy_id)]
     id: CopyId,
-    /// What shows that, such as the list of the sales that were entered again. Only its hash is kept
-    #[arg(long, value_name = "FILE")]
+    /// The folder that `recover` made of this copy, or else a file that lists its sales. Only a hash is kept
+    #[arg(long, value_name = "CASE|FILE")]
     evidence: PathBuf,
 }
 
@@ -36,9 +38,19 @@ pub(super) fn settle(Settle { node, id, evidence: file }: &Settle) -> Result<()>
         !copy.replica,
         "{id} is the other node's version, which may yet gain sales; resolve first, and settle the copy that is left"
     );
-    let evidence =
-        hash(file).with_context(|| format!("cannot read the evidence, {}", file.display()))?;
-    readings::note_evidence(&directory, *id, copy, &evidence, file)?;
+    let read = |file: &Path| {
+        hash(file).with_context(|| format!("cannot read the evidence, {}", file.display()))
+    };
+    let evidence = if file.is_dir() {
+        check_case(&directory, *id, copy, file)?;
+        let name =
+            Path::new(file.canonicalize()?.file_name().unwrap_or_default()).join(case::RECORD);
+        EvidenceFile { name: name.display().to_string(), ..read(&file.join(case::RECORD))? }
+    } else {
+        let evidence = read(file)?;
+        readings::note_evidence(&directory, *id, copy, &evidence, file)?;
+        evidence
+    };
     if let Some(earlier) = &copy.settled {
         eprintln!(
             "It was settled before, with {}. The audit log keeps both.",
@@ -53,17 +65,33 @@ pub(super) fn settle(Settle { node, id, evidence: file }: &Settle) -> Result<()>
     Ok(())
 }
 
-fn hash(path: &Path) -> io::Result<EvidenceFile> {
-    let (mut file, mut sha256) = (File::open(path)?, digest::Context::new(&digest::SHA256));
-    let (mut buffer, mut bytes) = (vec![0; 256 << 10], 0);
-    let is_endless = file.metadata()?.file_type().is_char_device();
-    while let count @ 1.. = file.read(&mut buffer)? {
-        if is_endless {
-            return Err(io::Error::other("it is a device; give a file or a pipe"));
-        }
-        sha256.update(&buffer[..count]);
-        bytes += count as u64;
+/// A case from before `resolve` serves only if the loser has written nothing since.
+fn check_case(directory: &Directory, id: CopyId, copy: &CopyReport, folder: &Path) -> Result<()> {
+    let Case { origin, gaps, .. } = Case::read(folder).context("nothing was settled")?;
+    let Origin { loser, copy: named, fingerprint, .. } = origin;
+    let own = readings::fingerprint(directory, Subject::Copy(id))?;
+    let is_same = match &named {
+        Some(named) => *named == copy.id,
+        None => loser == copy.node && own.is_some() && own == fingerprint,
+    };
+    let other = named.map_or(format!("{loser:?} with other writes"), |it| format!("copy {it:?}"));
+    ensure!(
+        is_same,
+        "nothing was settled, since {} is the case of {other}; run `twinvol recover` on copy {id}",
+        folder.display()
+    );
+    if !gaps.is_empty() {
+        eprintln!("Its list has {} gap(s). See to them before you release the copy.", gaps.len());
     }
+    Ok(())
+}
+
+fn hash(path: &Path) -> io::Result<EvidenceFile> {
+    let mut file = File::open(path)?;
+    if file.metadata()?.file_type().is_char_device() && file.read(&mut [0; 4096])? > 0 {
+        return Err(io::Error::other("it is a device; give a file or a pipe"));
+    }
+    let (sha256, bytes) = case::sha256(file)?;
     let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    Ok(EvidenceFile { name, sha256: hex::encode(sha256.finish()), bytes })
+    Ok(EvidenceFile { name, sha256, bytes })
 }

@@ -33,7 +33,7 @@ pub(crate) struct Plan {
     /// Chooses the scenarios and their faults; the timing is the machine's
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Play only the scenarios with these names
+    /// Play only the scenarios with these names. `recover` is played only so
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
     /// Play only the rounds with these numbers, each with the choices that it has in the whole run
@@ -90,10 +90,13 @@ pub(crate) fn run(plan: &Plan) -> Result<Score> {
 
 /// Every scenario is played once before any is played again.
 fn deal(plan: &Plan) -> Result<Vec<Round>> {
-    let names: Vec<&str> = scenario::ALL.iter().map(|scenario| scenario.name).collect();
+    let known = scenario::ALL.iter().chain(scenario::BY_NAME);
+    let names: Vec<&str> = known.clone().map(|scenario| scenario.name).collect();
     ensure!(plan.only.iter().all(|name| names.contains(&&**name)), "the scenarios are {names:?}");
-    let wanted = |s: &&Scenario| plan.only.is_empty() || plan.only.iter().any(|n| n == s.name);
-    let mut deck: Vec<_> = scenario::ALL.iter().filter(wanted).collect();
+    let mut deck: Vec<_> = match plan.only.is_empty() {
+        true => scenario::ALL.iter().collect(),
+        false => known.filter(|it| plan.only.iter().any(|name| name == it.name)).collect(),
+    };
     let mut rng = Rng::with_seed(plan.seed);
     let rounds = (0..plan.rounds).map(|index| {
         if index % deck.len() == 0 {

@@ -163,8 +163,14 @@ impl Databases {
         require(run_within(limit, shell)?)
     }
 
-    fn query(&self, database: Database, sql: &str) -> Result<String> {
+    pub(crate) fn query(&self, database: Database, sql: &str) -> Result<String> {
         self.query_within(twinvol_rig::PATIENCE, database, sql)
+    }
+
+    pub(crate) fn apply(&self, database: Database, file: &Path) -> Result<()> {
+        let mut shell = self.shell(database)?;
+        shell.stdin(File::open(file)?);
+        succeed(shell).map(drop)
     }
 
     pub(crate) fn checkpoint(&self) -> Result<()> {

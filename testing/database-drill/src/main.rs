@@ -11,6 +11,7 @@
 //! | `inspection` | Recovers and checks an image, and lists its sales |
 //! | `score` | The promises, and how they fared |
 
+mod bookings;
 mod campaign;
 mod databases;
 mod depot;

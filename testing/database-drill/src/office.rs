@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -85,7 +85,7 @@ impl Office {
     }
 
     pub(crate) fn set_selling(&self, selling: bool) {
-        self.clerks.iter().for_each(|clerk| clerk.till.open.store(selling, SeqCst));
+        self.clerks.iter().for_each(|clerk| *clerk.till.open.lock().expect("no panic") = selling);
     }
 
     /// Waits until each clerk has committed `count` sales that began after this call, or has failed.
@@ -101,10 +101,20 @@ impl Office {
         clerks().map(sold).collect()
     }
 
-    /// Stops selling, and leaves nothing for the server to write later.
-    pub(crate) fn go_idle(&self) -> Result<()> {
+    pub(crate) fn databases(&self) -> Result<&Databases> {
+        self.databases.as_ref().context("the databases are not running")
+    }
+
+    /// Stops selling, and waits for the sales that have begun.
+    pub(crate) fn rest(&self) -> Result<()> {
         self.set_selling(false);
         ensure!(within(PATIENCE, || self.clerks.iter().all(Clerk::is_at_rest)), "a sale hangs");
+        Ok(())
+    }
+
+    /// Stops selling, and leaves nothing for the server to write later.
+    pub(crate) fn go_idle(&self) -> Result<()> {
+        self.rest()?;
         self.databases.iter().try_for_each(Databases::checkpoint)?;
         succeed(command!("sync", "--file-system", &self.mount.path)).map(drop)
     }
@@ -133,7 +143,8 @@ impl Drop for Office {
 
 #[derive(Default)]
 struct Till {
-    open: AtomicBool,
+    /// Held while a sale is counted as begun, so that none begins after the till has closed.
+    open: Mutex<bool>,
     dismissed: AtomicBool,
     begun: AtomicUsize,
     committed: AtomicUsize,
@@ -165,10 +176,12 @@ impl Clerk {
             let mut replies = BufReader::new(replies).lines().map_while(Result::ok);
             while !till.dismissed.load(SeqCst) {
                 thread::sleep(REST);
-                if !till.open.load(SeqCst) {
+                let is_open = till.open.lock().expect("nothing panics with it");
+                if !*is_open {
                     continue;
                 }
                 till.begun.fetch_add(1, SeqCst);
+                drop(is_open);
                 let serial = ledger.lock().issue();
                 let sent = orders.write_all(databases::sale(number, serial).as_bytes());
                 if sent.is_err() || replies.next() != Some(serial.to_string()) {

@@ -46,6 +46,9 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("power-cuts", power_cuts),
 ];
 
+/// These are played only if they are named, so that each seed deals the others as it always has.
+pub(crate) const BY_NAME: &[Scenario] = &[scenario("recover", crate::depot::recovery::play)];
+
 /// Unmount here, mount there. Between the moves come faults that the service must not notice.
 fn planned_move(depot: &mut Depot, mut here: Side) -> Result<()> {
     depot.open(here)?;

@@ -21,9 +21,11 @@ pub(crate) enum Promise {
     Settles,
     OpensOrRefuses,
     Unattended,
+    ListsExactly,
+    AppliesOnce,
 }
 
-const PROMISES: [(Promise, &str); 16] = [
+const PROMISES: [(Promise, &str); 18] = [
     (Promise::NoSaleLost, "every committed sale is in the volume or a copy"),
     (Promise::VolumeKeepsSales, "... and in the volume, unless its side lost"),
     (Promise::MountShowsSales, "a new mount shows every sale that reached its node"),
@@ -40,6 +42,8 @@ const PROMISES: [(Promise, &str); 16] = [
     (Promise::Settles, "once faults stop, the runbook makes the pair level"),
     (Promise::OpensOrRefuses, "an opening sells, or is refused within 10 s"),
     (Promise::Unattended, "a power loss ends with health OK, and no command"),
+    (Promise::ListsExactly, "recover lists exactly what the loser did"),
+    (Promise::AppliesOnce, "... and its SQL gives the expected rows, once"),
 ];
 
 impl fmt::Display for Promise {

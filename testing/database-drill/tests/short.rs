@@ -16,6 +16,11 @@ fn no_sale_is_lost_in_any_scenario() {
     drill("database-drill", &["--rounds=17", "--pairs=2"]).ok();
 }
 
+#[test]
+fn recover_lists_what_the_loser_did_in_both_databases() {
+    drill("database-drill-recover", &["--only=recover", "--rounds=1"]).ok();
+}
+
 /// Without the hold, two mounts destroy each other's sales, and the drill must notice.
 #[test]
 fn sales_are_found_to_be_lost_on_a_shared_volume() {

@@ -4,6 +4,7 @@
 
 mod depot;
 mod fibre;
+mod sales;
 mod screen;
 mod story;
 

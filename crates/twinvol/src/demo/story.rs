@@ -1,12 +1,15 @@
 //! What happens in the demo.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use twinvol_host::units::{self, block_bytes};
 use twinvol_nbd_client::{self as nbd, Client, Request};
+use twinvol_recover::case::Origin;
 
 use super::depot::{Depot, PATIENCE, Server};
+use super::sales;
 use super::screen::Screen;
 
 /// The sales ledger has one line in each of the volume's first blocks.
@@ -32,6 +35,9 @@ const SOUTHS_LAST_SALE: &str = "17:06 Gorse Lane, return, 9.60";
 const LAST_LINE: u64 = 5;
 const NEXT_DAYS_SALE: &str = "07:48 Hazel Moor, single, 5.30";
 
+const DATABASE: &str = "CREATE TABLE sales (ticket TEXT PRIMARY KEY, fare REAL, refunded INT);
+    INSERT INTO sales VALUES ('N-1', 4.20, 0), ('S-1', 7.80, 0);";
+
 struct Story<'a> {
     depot: &'a Depot,
     screen: &'a Screen,
@@ -50,6 +56,7 @@ pub(super) fn tell(depot: &Depot, screen: &Screen, keep: bool) -> Result<()> {
     story.audit()?;
     story.lose_a_disk()?;
     story.back_up()?;
+    story.recover()?;
     if !keep {
         screen.chapter(
             "No sale was lost. `twinvol demo --keep` leaves the pair running for you to try.",
@@ -223,6 +230,44 @@ impl Story<'_> {
             line == NORTHS_LAST_SALE,
             &format!("Monday's snapshot on south still reads: {line}"),
         )
+    }
+
+    fn recover(&self) -> Result<()> {
+        let Story { depot, screen, north, south } = self;
+        screen.chapter("9. With the sales in a database, the loser's go back in")?;
+        if !sales::is_installed() {
+            return screen.say("Install sqlite3 to see this part.");
+        }
+        sales::run(&north.uri, DATABASE)?;
+        depot.wait_for("connected")?;
+        depot.fibre.set_cut(true);
+        sales::run(&north.uri, "UPDATE sales SET refunded = 1 WHERE ticket = 'N-1';")?;
+        sales::run(&south.uri, "INSERT INTO sales VALUES ('S-2', 96.00, 0);")?;
+        screen.say("In another cut, north refunds ticket N-1, and south sells S-2. north wins.")?;
+        depot.fibre.set_cut(false);
+        depot.wait_for("diverged")?;
+        depot.wait_until("south has no clients", || Ok(south.count("clients")? == 0))?;
+        north.run("resolve", &["--winner", "north", "--yes"])?;
+        depot.wait_for("connected")?;
+
+        let copies = north.json("copies")?;
+        let copy = copies.as_array().and_then(|it| it.iter().rfind(|it| it["in_flight"] != true));
+        let field = |name| copy.and_then(|it| it[name].as_str()).context("the copy has no base");
+        let (id, base, loser) = (field("id")?, field("base_uri")?.parse()?, field("uri")?.parse()?);
+        let origin =
+            Origin { loser: south.name.into(), copy: Some(id.into()), ..Origin::default() };
+        let case = north.dir.with_file_name("case");
+        screen.say("The demo mounts nothing, so it hands the file to the part of `twinvol recover` that compares:")?;
+        let summary = sales::recover([&base, &loser, &north.uri], origin, &case)?;
+        screen.transcript(&format!("cat {}/summary.txt", case.display()), &summary)?;
+
+        let sql = fs::read_to_string(case.join("changes.sql"))?;
+        sales::run(&north.uri, &sql)?;
+        let rows = sales::run(&north.uri, "SELECT ticket, refunded FROM sales ORDER BY ticket;")?;
+        screen
+            .check(rows == "N-1|1\nS-1|0\nS-2|0", "S-2 is recovered, and N-1 is still refunded")?;
+        screen.check(sales::run(&north.uri, &sql).is_err(), "the SQL does not apply twice")?;
+        self.operator(north, "settle", &[id, "--evidence", &case.to_string_lossy()])
     }
 
     fn sell(&self, server: &Server, line: u64, sale: &str) -> Result<()> {

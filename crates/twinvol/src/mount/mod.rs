@@ -98,7 +98,7 @@ fn side_of(report: &Report, subject: &Subject) -> Option<String> {
 }
 
 /// With what to call it. A name never means anything else here than it does to `release` and `promote`.
-fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
+pub(crate) fn find(report: &Report, name: &str) -> Result<(Subject, String)> {
     let status = &report.status;
     let is_side = |name| name == status.node || status.peer.as_deref() == Some(name);
     if let Some(node) = name.strip_prefix("node:").filter(|&it| is_side(it)) {
@@ -157,7 +157,7 @@ fn find_side(report: &Report, name: &str) -> Result<(Subject, String)> {
 }
 
 /// Just after a resolve, its copy is yet to be listed, and an older one must not be taken for it.
-fn steady_report(directory: &Directory) -> Result<Report> {
+pub(crate) fn steady_report(directory: &Directory) -> Result<Report> {
     let deadline = Instant::now() + Duration::from_secs(5);
     loop {
         let report = Connection::require(directory)?.report()?;
@@ -169,7 +169,7 @@ fn steady_report(directory: &Directory) -> Result<Report> {
     }
 }
 
-fn check_whole(copy: &CopyReport) -> Result<()> {
+pub(crate) fn check_whole(copy: &CopyReport) -> Result<()> {
     let CopyReport { id, unreadable_blocks, .. } = copy;
     ensure!(!copy.in_flight, "copy {id} holds only writes that were in flight, and no file system");
     ensure!(
@@ -186,7 +186,7 @@ fn check_whole(copy: &CopyReport) -> Result<()> {
     Ok(())
 }
 
-fn only_place(overlay: &Overlay, partition: Option<u32>) -> Result<Place> {
+pub(crate) fn only_place(overlay: &Overlay, partition: Option<u32>) -> Result<Place> {
     let mut places = overlay.places(partition)?;
     if places.len() > 1 {
         places.retain(|place| overlay.file_system(place).is_ok());

@@ -14,7 +14,7 @@ use twinvol_host::directory::readings::Reading;
 use twinvol_host::units::unix_millis;
 use twinvol_mirror::{CopyId, EvidenceFile};
 
-pub(super) fn fingerprint(directory: &Directory, subject: Subject) -> Result<Option<String>> {
+pub(crate) fn fingerprint(directory: &Directory, subject: Subject) -> Result<Option<String>> {
     match client::ask(directory, &Query::Fingerprint(subject))? {
         Response::Fingerprint(it) => Ok(it.map(|it| format!("{it:016x}"))),
         _ => Err(unexpected()),

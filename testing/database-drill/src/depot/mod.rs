@@ -3,6 +3,7 @@
 
 mod faults;
 mod operator;
+pub(crate) mod recovery;
 mod service;
 
 use std::fs;

@@ -1,0 +1,49 @@
+-- One row of JSON for each table, as `schema::Table` reads it. Partitions count as their top table.
+WITH names AS (
+    SELECT c.oid, json_build_object('schema', n.nspname, 'table', c.relname) AS name
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+)
+SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_build_object(
+    'name', names.name,
+    'is_partitioned', t.relkind = 'p',
+    'is_internal', n.nspname = 'pg_catalog',
+    'has_primary_key', EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisprimary),
+    'columns', ARRAY(
+        SELECT json_build_object(
+            'name', a.attname, 'type', format_type(a.atttypid, a.atttypmod), 'not_null', a.attnotnull,
+            'sequence', (
+                SELECT names.name FROM pg_sequence s JOIN names ON names.oid = s.seqrelid
+                WHERE s.seqincrement > 0 AND s.seqrelid IN (
+                    SELECT objid FROM pg_depend
+                    WHERE classid = 'pg_class'::regclass AND refobjid = t.oid AND refobjsubid = a.attnum AND deptype = 'i'
+                    UNION ALL
+                    SELECT refobjid FROM pg_depend JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+                    WHERE d.adrelid = t.oid AND d.adnum = a.attnum AND pg_get_expr(d.adbin, t.oid) LIKE 'nextval(%')
+                LIMIT 1))
+        FROM pg_attribute a
+        WHERE a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
+        ORDER BY a.attnum),
+    'uniques', ARRAY(
+        SELECT to_json(ARRAY(
+            SELECT attname FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (number, place)
+            JOIN pg_attribute ON attrelid = t.oid AND attnum = number
+            WHERE place <= i.indnkeyatts ORDER BY place))
+        FROM pg_index i
+        WHERE i.indrelid = t.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
+        ORDER BY i.indisprimary DESC, i.indkey::text),
+    'references', ARRAY(
+        SELECT json_build_object(
+            'parent', (SELECT name FROM names WHERE oid = f.confrelid),
+            'columns', ARRAY(
+                SELECT attname FROM unnest(f.conkey) WITH ORDINALITY k (number, place)
+                JOIN pg_attribute ON attrelid = f.conrelid AND attnum = number ORDER BY place),
+            'to', ARRAY(
+                SELECT attname FROM unnest(f.confkey) WITH ORDINALITY k (number, place)
+                JOIN pg_attribute ON attrelid = f.confrelid AND attnum = number ORDER BY place))
+        FROM pg_constraint f WHERE f.conrelid = t.oid AND f.contype = 'f' AND f.conparentid = 0))::text
+FROM pg_class t JOIN pg_namespace n ON n.oid = t.relnamespace JOIN names ON names.oid = t.oid
+WHERE t.relkind IN ('r', 'p') AND t.relpersistence <> 't' AND (NOT t.relispartition OR t.relpersistence = 'u')
+    AND (n.nspname NOT IN ('pg_catalog', 'information_schema') OR t.relname = 'pg_largeobject')
+UNION ALL
+SELECT 'prepared', gid FROM pg_prepared_xacts WHERE database = current_database()
+ORDER BY 1, 2

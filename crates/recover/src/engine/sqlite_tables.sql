@@ -1,0 +1,33 @@
+-- One line of JSON for each table, as `schema::Table` reads it. Names are not case-sensitive here.
+SELECT json_object(
+    'name', json_object('schema', 'main', 'table', t.name),
+    'is_internal', json(iif(t.type = 'shadow', 'true', 'false')),
+    'has_primary_key', json(iif(EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk), 'true', 'false')),
+    'columns', (
+        SELECT json_group_array(json_object('name', name, 'type', type, 'not_null', json(iif("notnull", 'true', 'false'))))
+        FROM pragma_table_info(t.name)),
+    'uniques', (
+        SELECT json_group_array(json(names)) FROM (
+            SELECT 0 AS rank, json_group_array(name) AS names
+            FROM (SELECT name FROM pragma_table_info(t.name) WHERE pk ORDER BY pk)
+            UNION ALL
+            SELECT 1, (SELECT json_group_array(name) FROM pragma_index_info(i.name))
+            FROM pragma_index_list(t.name) AS i
+            WHERE i."unique" AND NOT i.partial AND i.origin <> 'pk'
+                AND NOT EXISTS (SELECT 1 FROM pragma_index_info(i.name) WHERE name IS NULL)
+            ORDER BY 1, 2)
+        WHERE names <> '[]'),
+    'references', (
+        SELECT json_group_array(json(reference)) FROM (
+            SELECT json_object(
+                'parent', json_object('schema', 'main', 'table', p.name),
+                'columns', json_group_array(f."from"),
+                'to', json_group_array(c.name)) AS reference
+            FROM pragma_foreign_key_list(t.name) AS f
+            JOIN sqlite_schema AS p ON p.type = 'table' AND p.name = f."table" COLLATE NOCASE
+            JOIN pragma_table_info(p.name) AS c
+                ON iif(f."to" IS NULL, c.pk = f.seq + 1, c.name = f."to" COLLATE NOCASE)
+            GROUP BY f.id)))
+FROM pragma_table_list AS t
+WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name NOT LIKE 'sqlite\_%' ESCAPE '\'
+ORDER BY t.name;

@@ -1,0 +1,133 @@
+//! Lists what the losing side of a divergence did to a database, by comparing three versions of its
+//! files: the base, the loser's and the winner's. It knows nothing of nodes or volumes.
+//!
+//! ```text
+//! base   -> the database's program -> sort -+
+//! loser  -> the database's program -> sort -+-> compare -> ties -> the case's folder
+//! winner -> the database's program -> sort -+
+//! ```
+//!
+//! Rows stream through files. Memory holds a few rows, and one byte for each change.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `engine` | SQLite and PostgreSQL: recovering, describing tables, listing rows, and their SQL |
+//! | `sandbox`, `scratch` | Running their programs without privileges, and a folder that is always removed |
+//! | `schema`, `plan` | What a table is, and how far each can be compared |
+//! | `value`, `lines` | Rows, and files of them in the order of their keys |
+//! | `compare`, `change` | The three-way comparison, and what it finds |
+//! | `ties` | Conflicts that come by way of another row |
+//! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
+
+pub mod case;
+mod change;
+mod compare;
+mod engine;
+mod lines;
+mod output;
+mod plan;
+mod progress;
+mod sandbox;
+mod schema;
+mod scratch;
+mod ties;
+mod value;
+
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+
+use self::case::{Case, Folder, Origin};
+use self::engine::Engine;
+use self::lines::Sorter;
+use self::plan::Plan;
+pub use self::progress::Progress;
+use self::schema::Catalogue;
+pub use self::scratch::Scratch;
+
+/// Where a database is, inside each version.
+#[derive(Clone)]
+pub enum Database {
+    Sqlite(PathBuf),
+    /// Without a name, every database of that cluster is compared.
+    Postgres(PathBuf, Option<String>),
+}
+
+impl Database {
+    pub fn path(&self) -> &Path {
+        let (Database::Sqlite(path) | Database::Postgres(path, _)) = self;
+        path
+    }
+}
+
+/// Three folders that the databases may write to, and whose files change their owner.
+pub struct Versions<'a> {
+    /// Without one, the list has only what the winner lacks or has otherwise, and says so.
+    pub base: Option<&'a Path>,
+    pub loser: &'a Path,
+    pub winner: &'a Path,
+}
+
+pub struct Request<'a> {
+    pub database: &'a Database,
+    pub versions: Versions<'a>,
+    pub origin: Origin,
+    pub scratch: &'a Scratch,
+    pub progress: &'a Progress,
+}
+
+const NAMES: [&str; 3] = ["the base", "the loser's version", "the winner's version"];
+
+/// Fills the folder, and returns its record and its summary. After an error the folder is empty.
+pub fn recover(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
+    let Request { database, versions, origin, scratch, progress } = request;
+    let path = database.path().display();
+    progress.begin("Letting the database recover", None);
+    let roots = [versions.base, Some(versions.loser), Some(versions.winner)];
+    let opened = side_by_side(|at| roots[at].map_or(Ok(None), |it| engine::open(database, it)))?;
+    let (engine, loser) = opened[1].as_ref().with_context(|| {
+        format!("the loser's version has no {path}; give the path from the top of the volume")
+    })?;
+    ensure!(loser.tables.iter().any(|it| !it.is_internal), "{path} has no tables on the loser");
+    let nothing = Catalogue::default();
+    let [base, _, winner] = opened.each_ref().map(|it| it.as_ref().map_or(&nothing, |it| &it.1));
+    let plan = Plan::new([versions.base.map(|_| base), Some(loser), Some(winner)]);
+
+    progress.begin("Reading", Some("rows"));
+    let rows = side_by_side(|at| sort_rows(opened[at].as_ref(), &plan, scratch, progress))?;
+    progress.begin("Comparing", Some("rows"));
+    let changes = compare::compare(&plan, rows, scratch, progress)?;
+    progress.begin("Writing", Some("changes"));
+    let found = output::Findings { origin, database, plan: &plan, changes: &changes, winner };
+    output::write(found, engine.as_ref(), folder, progress)
+}
+
+fn sort_rows(
+    version: Option<&(Box<dyn Engine>, Catalogue)>,
+    plan: &Plan<'_>,
+    scratch: &Scratch,
+    progress: &Progress,
+) -> Result<lines::Lines> {
+    let (mut sorter, mut line) = (Sorter::new(scratch)?, Vec::new());
+    if let Some((engine, catalogue)) = version {
+        engine.list_rows(&plan.selections(catalogue), &mut |number, row| {
+            let compared = plan.tables.get(number).context("a row is of no table")?;
+            ensure!(row.len() == compared.table.columns.len(), "a row has other columns");
+            compare::write_row(&mut line, number, compared, row);
+            progress.count();
+            sorter.add(&line)
+        })?;
+    }
+    sorter.finish()
+}
+
+/// Does the same for the base, the loser and the winner, at once.
+fn side_by_side<T: Send>(work: impl Fn(usize) -> Result<T> + Sync) -> Result<[T; 3]> {
+    let work = &|at: usize| work(at).with_context(|| format!("in {}", NAMES[at]));
+    let [base, loser, winner] = thread::scope(|scope| {
+        [0, 1, 2].map(|at| scope.spawn(move || work(at))).map(|it| it.join().expect("no panic"))
+    });
+    let loser = loser?;
+    Ok([base?, loser, winner?])
+}

@@ -1,0 +1,88 @@
+//! How far each of the loser's tables can be compared, and what cannot.
+
+use std::collections::BTreeSet;
+
+use crate::change::Conflict;
+use crate::engine::Selection;
+use crate::schema::{Catalogue, Table};
+
+pub(crate) struct Plan<'a> {
+    pub(crate) tables: Vec<Compared<'a>>,
+    pub(crate) has_base: bool,
+    /// Those that hold whatever the rows show.
+    pub(crate) gaps: Vec<String>,
+}
+
+pub(crate) struct Compared<'a> {
+    /// The loser's. The other versions are read with its columns.
+    pub(crate) table: &'a Table,
+    /// All columns, if it has no key.
+    pub(crate) key: Vec<usize>,
+    /// It holds for every change of this table, so none gets SQL.
+    pub(crate) obstacle: Option<Conflict>,
+}
+
+impl<'a> Plan<'a> {
+    pub(crate) fn new(versions: [Option<&'a Catalogue>; 3]) -> Plan<'a> {
+        let [base, Some(loser), Some(winner)] = versions else {
+            unreachable!("only the base can be absent")
+        };
+        let found = versions.iter().flatten().flat_map(|it| it.gaps.iter().cloned());
+        let mut gaps = Vec::from_iter(BTreeSet::from_iter(found));
+        if base.is_none() {
+            gaps.push(
+                "There is no base, so the list has each row that the winner lacks or has otherwise. \
+                 Some may be the winner's own changes, and the loser's deletes are missing."
+                    .into(),
+            );
+        }
+        let older = base.unwrap_or(winner);
+        for table in base.iter().flat_map(|it| &it.tables).filter(|it| loser.find(it).is_none()) {
+            let title = table.title();
+            gaps.push(format!("{title}: the loser dropped or renamed it. No rows are listed."));
+        }
+        let mut tables = Vec::new();
+        for table in loser.tables.iter().filter(|it| !it.columns.is_empty()) {
+            let (title, key) = (table.title(), table.key());
+            let is_alike = |other: &Catalogue| other.find(table).map(|it| it.has_shape_of(table));
+            let lacks_key = |other: &Table| {
+                key.iter().flatten().any(|&it| other.column(&table.columns[it].name).is_none())
+            };
+            if older.find(table).is_some_and(lacks_key) {
+                gaps.push(format!("{title}: its key has other columns now. No rows are listed."));
+                continue;
+            }
+            match base.map(is_alike) {
+                Some(None) if !table.is_internal => gaps.push(format!(
+                    "{title}: the base has no such table. All its rows are listed, without SQL."
+                )),
+                Some(Some(false)) => gaps.push(format!(
+                    "{title}: the loser changed its columns or its key. Rows are listed with its \
+                     columns, which count as null where the base lacks them, and without SQL."
+                )),
+                _ => {}
+            }
+            let obstacle = match (base.map(is_alike), is_alike(winner)) {
+                (None, _) => Some(Conflict::NoBase),
+                _ if table.is_internal => Some(Conflict::Internal),
+                (Some(None | Some(false)), _) => Some(Conflict::LosersSchema),
+                (_, None | Some(false)) => Some(Conflict::WinnersSchema),
+                _ => key.is_none().then_some(Conflict::NoKey),
+            };
+            let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
+            tables.push(Compared { table, key, obstacle });
+        }
+        Plan { tables, has_base: base.is_some(), gaps }
+    }
+
+    /// What to read of one version.
+    pub(crate) fn selections<'b>(&self, version: &'b Catalogue) -> Vec<Selection<'b>> {
+        let selections = self.tables.iter().enumerate().filter_map(|(number, compared)| {
+            let table = version.find(compared.table)?;
+            let column = |name| table.column(name).map(|at| &table.columns[at]);
+            let columns = compared.table.columns.iter().map(|it| column(&it.name)).collect();
+            Some(Selection { number, table, columns })
+        });
+        selections.collect()
+    }
+}

@@ -1,0 +1,102 @@
+//! What one version's database says of its tables.
+
+use serde::Deserialize;
+
+use crate::value::printable;
+
+#[derive(Default)]
+pub(crate) struct Catalogue {
+    pub(crate) tables: Vec<Table>,
+    /// What this version has that cannot be compared.
+    pub(crate) gaps: Vec<String>,
+}
+
+impl Catalogue {
+    pub(crate) fn find(&self, like: &Table) -> Option<&Table> {
+        self.tables.iter().find(|it| it.database == like.database && it.name == like.name)
+    }
+}
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct Table {
+    /// Only in PostgreSQL.
+    #[serde(default)]
+    pub(crate) database: Option<String>,
+    pub(crate) name: Name,
+    /// Without those that are computed.
+    pub(crate) columns: Vec<Column>,
+    /// The primary key comes first. Indexes on expressions or on some rows are left out.
+    pub(crate) uniques: Vec<Vec<String>>,
+    pub(crate) has_primary_key: bool,
+    pub(crate) references: Vec<Reference>,
+    #[serde(default)]
+    pub(crate) is_partitioned: bool,
+    /// The database writes it by itself, as for a full-text index or large objects.
+    pub(crate) is_internal: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+pub(crate) struct Name {
+    pub(crate) schema: String,
+    pub(crate) table: String,
+}
+
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+pub(crate) struct Column {
+    pub(crate) name: String,
+    #[serde(rename = "type")]
+    pub(crate) kind: String,
+    pub(crate) not_null: bool,
+    /// The rising sequence that numbers it.
+    #[serde(default)]
+    pub(crate) sequence: Option<Name>,
+}
+
+/// A foreign key.
+#[derive(Clone, Deserialize)]
+pub(crate) struct Reference {
+    pub(crate) columns: Vec<String>,
+    pub(crate) parent: Name,
+    pub(crate) to: Vec<String>,
+}
+
+impl Table {
+    pub(crate) fn column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|it| it.name == name)
+    }
+
+    pub(crate) fn positions(&self, names: &[String]) -> Option<Vec<usize>> {
+        names.iter().map(|it| self.column(it)).collect()
+    }
+
+    /// The primary key, or else unique columns that cannot be null.
+    pub(crate) fn key(&self) -> Option<Vec<usize>> {
+        self.uniques.iter().enumerate().find_map(|(at, names)| {
+            let columns = self.positions(names)?;
+            let is_primary = at == 0 && self.has_primary_key;
+            (is_primary || columns.iter().all(|&it| self.columns[it].not_null)).then_some(columns)
+        })
+    }
+
+    pub(crate) fn has_shape_of(&self, other: &Table) -> bool {
+        let shapes = |table: &'_ Table| {
+            Vec::from_iter(table.columns.iter().map(|it| (it.name.clone(), it.kind.clone())))
+        };
+        shapes(self) == shapes(other) && self.key() == other.key()
+    }
+
+    /// As a query would usually say it.
+    pub(crate) fn short_name(&self) -> String {
+        match &self.name.schema[..] {
+            "public" => self.name.table.clone(),
+            "main" if self.database.is_none() => self.name.table.clone(),
+            schema => format!("{schema}.{}", self.name.table),
+        }
+    }
+
+    /// For people, with its database.
+    pub(crate) fn title(&self) -> String {
+        let database = self.database.as_ref().map(|it| format!("{it}/")).unwrap_or_default();
+        printable(&(database + &self.short_name()))
+    }
+}

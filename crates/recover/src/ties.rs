@@ -1,0 +1,186 @@
+//! Conflicts that come by way of another row: through a foreign key, or a unique value.
+//!
+//! The loser's payment for its sale 7 must not go in if the winner has a sale 7 of its own. Each
+//! such tie is a *topic*, with causes and dependants. A dependant is in conflict if any cause is in
+//! conflict, or is the winner's own doing. Rows that neither side changed need no topic, since the
+//! loser had them too, and its constraints held.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+
+use crate::change::{Conflict, Rows};
+use crate::lines::{Lines, Sorter};
+use crate::plan::Plan;
+use crate::scratch::Scratch;
+use crate::value::{Row, Value};
+
+/// Each pass follows at least one more link. Rows that each refer to the one before could need one each.
+const EXACT_PASSES: usize = 32;
+
+/// Each is about one value of some unique columns.
+#[derive(Clone, Copy)]
+enum Topic {
+    /// The winner has it, so the loser cannot add it.
+    Taken,
+    /// The row that the loser means by it will not be there, so nothing may come to refer to it.
+    Absent,
+    /// The winner refers to it, so it cannot be removed.
+    Needed,
+    /// The loser's removal of it waits, so the rows that went with it wait too.
+    Stays,
+}
+
+const CONFLICTS: [Conflict; 4] = [
+    Conflict::ValueTaken,
+    Conflict::ParentInConflict,
+    Conflict::StillReferredTo,
+    Conflict::ParentInConflict,
+];
+
+/// Causes sort before dependants.
+const CAUSE: &str = "c";
+const DEPENDANT: &str = "d";
+
+/// Columns of a table that hold the values of a unique set of columns, its own or a parent's.
+struct Holder {
+    /// The unique set's table, and its place among that table's.
+    set: [usize; 2],
+    columns: Vec<usize>,
+}
+
+impl Holder {
+    /// `None` without a row, or with a null, which is never equal to anything.
+    fn value(&self, row: &Option<Row>) -> Option<String> {
+        let mut hash = blake3::Hasher::new();
+        self.set.iter().for_each(|it| _ = hash.update(&it.to_le_bytes()));
+        for &column in &self.columns {
+            let value = Some(&row.as_ref()?[column]).filter(|it| **it != Value::Null)?.bytes();
+            hash.update(&value.len().to_le_bytes()).update(value);
+        }
+        Some(hash.finalize().to_hex()[..32].to_owned())
+    }
+}
+
+#[derive(Default)]
+struct TableTies {
+    /// Its unique sets, but for a key that nothing refers to.
+    provides: Vec<Holder>,
+    needs: Vec<Holder>,
+}
+
+pub(crate) struct Ties {
+    tables: Vec<TableTies>,
+    facts: Sorter,
+}
+
+impl Ties {
+    pub(crate) fn new(plan: &Plan<'_>, scratch: &Scratch) -> Result<Ties> {
+        let mut tables = Vec::from_iter(plan.tables.iter().map(|_| TableTies::default()));
+        let mut referred_to = BTreeSet::new();
+        for (child, ties) in plan.tables.iter().map(|it| it.table).zip(&mut tables) {
+            let holders = child.references.iter().filter_map(|reference| {
+                let mut parents = plan.tables.iter().map(|it| it.table).enumerate();
+                let (number, parent) = parents
+                    .find(|(_, it)| it.database == child.database && it.name == reference.parent)?;
+                let own =
+                    |name| reference.columns.get(reference.to.iter().position(|it| it == name)?);
+                parent.uniques.iter().enumerate().find_map(|(set, names)| {
+                    let columns = names.iter().map(|it| child.column(own(it)?));
+                    let columns = columns.collect::<Option<_>>()?;
+                    (names.len() == reference.to.len())
+                        .then_some(Holder { set: [number, set], columns })
+                })
+            });
+            ties.needs.extend(holders);
+            referred_to.extend(ties.needs.iter().map(|it| it.set));
+        }
+        for (number, (compared, ties)) in plan.tables.iter().zip(&mut tables).enumerate() {
+            let sets = compared.table.uniques.iter().enumerate().filter_map(|(set, names)| {
+                Some(Holder { set: [number, set], columns: compared.table.positions(names)? })
+            });
+            ties.provides = sets
+                .filter(|it| it.columns != compared.key || referred_to.contains(&it.set))
+                .collect();
+        }
+        Ok(Ties { tables, facts: Sorter::new(scratch)? })
+    }
+
+    /// For each row that either side changed. It has a number if the loser did.
+    pub(crate) fn note(&mut self, rows: &Rows, change: Option<usize>) -> Result<()> {
+        let (ties, table) = (&self.tables[rows.table], rows.table);
+        // A cause without a change always holds.
+        let mut add = |topic: Topic, value: &Option<String>, role, change: Option<usize>| {
+            let (Some(value), topic) = (value, topic as usize) else { return Ok(()) };
+            let change = change.map(|it| it.to_string()).unwrap_or_default();
+            self.facts.add(format!("{topic}{value} {role} {table} {change}").as_bytes())
+        };
+        let values =
+            |it: &Holder| [&rows.before, &rows.after, &rows.winner].map(|row| it.value(row));
+        for [before, after, winner] in ties.provides.iter().map(values) {
+            add(Topic::Taken, &winner, CAUSE, change)?;
+            if winner != before {
+                add(Topic::Absent, &before, CAUSE, None)?;
+            }
+            if after != before && change.is_some() {
+                add(Topic::Taken, &after, DEPENDANT, change)?;
+                add(Topic::Absent, &after, CAUSE, change)?;
+                add(Topic::Needed, &before, DEPENDANT, change)?;
+                if winner == before {
+                    add(Topic::Stays, &before, CAUSE, change)?;
+                }
+            }
+        }
+        for [before, after, winner] in ties.needs.iter().map(values) {
+            add(Topic::Needed, &winner, CAUSE, change)?;
+            if after != before && change.is_some() {
+                add(Topic::Absent, &after, DEPENDANT, change)?;
+                add(Topic::Stays, &before, DEPENDANT, change)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks changes until none that is left depends on a conflict.
+    pub(crate) fn spread(self, conflicts: &mut [Option<Conflict>]) -> Result<()> {
+        let facts = self.facts.finish()?;
+        let mut chained = BTreeSet::new();
+        for passes in 1.. {
+            let growing = pass(&facts, conflicts, &chained)?;
+            if growing.is_empty() {
+                break;
+            } else if passes >= EXACT_PASSES {
+                chained.extend(growing);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the tables in which it marked a change. In those that are `chained`, it marks every dependant.
+fn pass(
+    facts: &Lines,
+    conflicts: &mut [Option<Conflict>],
+    chained: &BTreeSet<usize>,
+) -> Result<BTreeSet<usize>> {
+    let (mut reader, mut growing) = (facts.read()?, BTreeSet::new());
+    let mut blocked_topic = String::new();
+    while let Some(line) = reader.line() {
+        let mut words = str::from_utf8(line)?.split(' ');
+        let mut word = || words.next().context("a temporary file is damaged");
+        let (topic, role, table) = (word()?, word()?, word()?.parse()?);
+        match word()?.parse::<usize>().ok().map(|it| &mut conflicts[it]) {
+            None | Some(Some(_)) if role == CAUSE => topic.clone_into(&mut blocked_topic),
+            Some(conflict @ None) if role == DEPENDANT => {
+                let direct = CONFLICTS[usize::from(line[0] - b'0')];
+                *conflict = (topic == blocked_topic)
+                    .then_some(direct)
+                    .or(chained.contains(&table).then_some(Conflict::LongChain));
+                growing.extend(conflict.map(|_| table));
+            }
+            _ => {}
+        }
+        reader.advance()?;
+    }
+    Ok(growing)
+}

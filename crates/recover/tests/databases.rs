@@ -1,0 +1,450 @@
+//! The real programs, on three plain folders. Needs root.
+
+use std::fs::{self, File};
+use std::io::{Seek, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt, chown, symlink};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use twinvol_recover::case::{Case, Folder, Origin};
+use twinvol_recover::{Database, Progress, Request, Scratch, Versions, recover};
+
+const NOBODY: u32 = 65534;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn run(command: &mut Command, input: &[u8]) -> Result<String, String> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(input).and_then(|()| file.rewind()).unwrap();
+    let output = command.stdin(file).current_dir("/").output().unwrap();
+    let text = |it: &[u8]| String::from_utf8_lossy(it).trim().to_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+fn postgres(program: &str) -> Command {
+    let versions = fs::read_dir("/usr/lib/postgresql").unwrap().map(|it| it.unwrap().path());
+    let mut command = Command::new("setpriv");
+    command.args(["--reuid=65534", "--regid=65534", "--clear-groups", "--pdeathsig=QUIT"]);
+    command.arg(versions.max().unwrap().join("bin").join(program)).env("LC_ALL", "C");
+    command
+}
+
+/// A database that takes statements. PostgreSQL's ends as in a crash, so its last rows are only in its log.
+struct Live {
+    path: PathBuf,
+    server: Option<Child>,
+}
+
+impl Live {
+    fn try_sql(&self, sql: impl AsRef<[u8]>) -> Result<String, String> {
+        let mut shell =
+            if self.server.is_some() { postgres("psql") } else { Command::new("sqlite3") };
+        match self.server {
+            Some(_) => shell.args(["-XAtq", "-vON_ERROR_STOP=1", "-dpostgres", "-h"]),
+            None => &mut shell,
+        };
+        run(shell.arg(&self.path).env("PGCLIENTENCODING", "UTF8"), sql.as_ref())
+    }
+
+    fn sql(&self, sql: &str) -> String {
+        self.try_sql(sql).unwrap()
+    }
+}
+
+impl Drop for Live {
+    fn drop(&mut self) {
+        if let Some(server) = &mut self.server {
+            run(Command::new("kill").args(["-QUIT", &server.id().to_string()]), b"").unwrap();
+            server.wait().unwrap();
+        }
+    }
+}
+
+struct Split {
+    dir: TempDir,
+    database: Database,
+}
+
+impl Split {
+    fn sqlite(base: &str, loser: &str, winner: &str) -> Split {
+        Split::new(Database::Sqlite("db".into()), [base, loser, winner])
+    }
+
+    fn postgres(base: &str, loser: &str, winner: &str) -> Split {
+        Split::new(Database::Postgres("db".into(), None), [base, loser, winner])
+    }
+
+    fn new(database: Database, [base, loser, winner]: [&str; 3]) -> Split {
+        let place = if Path::new("/dev/shm").is_dir() { "/dev/shm" } else { "/tmp" };
+        let split = Split { dir: tempfile::tempdir_in(place).unwrap(), database };
+        fs::set_permissions(split.dir.path(), fs::Permissions::from_mode(0o755)).unwrap();
+        fs::create_dir(split.path("base")).unwrap();
+        chown(split.path("base"), Some(NOBODY), None).unwrap();
+        if let Database::Postgres(..) = split.database {
+            let flags = ["--no-sync", "--wal-segsize=1", "--encoding=UTF8"];
+            run(postgres("initdb").args(flags).arg(split.path("base/db")), b"").unwrap();
+        }
+        split.open("base").sql(base);
+        for (side, sql) in [("loser", loser), ("winner", winner)] {
+            run(Command::new("cp").arg("-a").args(["base", side].map(|it| split.path(it))), b"")
+                .unwrap();
+            split.open(side).sql(sql);
+        }
+        split
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn open(&self, side: &str) -> Live {
+        let path = self.path(side).join("db");
+        let server = matches!(self.database, Database::Postgres(..)).then(|| {
+            let mut server = postgres("postgres");
+            server.args(["-F", "-h", "", "-c", "max_prepared_transactions=1", "-k"]).arg(&path);
+            server.arg("-D").arg(&path).current_dir("/").stderr(Stdio::null()).spawn().unwrap()
+        });
+        let mut live = Live { path, server };
+        let began = Instant::now();
+        while let Err(complaint) = live.try_sql("SELECT 1;") {
+            assert!(began.elapsed() < PATIENCE, "{complaint}");
+            assert!(live.server.as_mut().unwrap().try_wait().unwrap().is_none());
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        live
+    }
+
+    fn try_recover(&self, has_base: bool) -> Result<Case, String> {
+        let [base, loser, winner] = ["base", "loser", "winner"].map(|it| self.path(it));
+        let request = Request {
+            database: &self.database,
+            versions: Versions { base: has_base.then_some(&base), loser: &loser, winner: &winner },
+            origin: Origin::default(),
+            scratch: &Scratch::new().unwrap(),
+            progress: &Progress::default(),
+        };
+        let _of_an_earlier_run = fs::remove_dir_all(self.path("case"));
+        let outcome = recover(request, Folder::new(&self.path("case")).unwrap());
+        assert_eq!(outcome.is_ok(), self.path("case").exists());
+        outcome.map(|it| it.0).map_err(|it| format!("{it:#}"))
+    }
+
+    fn recover(&self) -> Case {
+        self.try_recover(true).unwrap()
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path("case").join(name)).unwrap()
+    }
+
+    fn entries(&self) -> Vec<Value> {
+        serde_json::from_str(&self.read("changes.json")).unwrap()
+    }
+
+    /// Each change as its table, its kind, its key, and the reason for its conflict.
+    fn list(&self) -> Vec<String> {
+        let describe = |it: &Value| {
+            assert_eq!(it["conflict"], !it["reason"].is_null());
+            let key = it["key"].as_object().unwrap().values().map(Value::to_string);
+            let (key, reason) =
+                (Vec::from_iter(key).join(","), it["reason"].as_str().unwrap_or(""));
+            format!("{} {} {key} {reason}", it["table"], it["change"])
+                .replace('"', "")
+                .trim()
+                .into()
+        };
+        self.entries().iter().map(describe).collect()
+    }
+
+    /// The SQL must make the winner's rows the loser's.
+    fn assert_applies_exactly(&self, query: &str) {
+        assert_eq!(self.recover().conflicts, 0);
+        let winner = self.open("winner");
+        winner.sql(&self.read("changes.sql"));
+        assert_eq!(winner.sql(query), self.open("loser").sql(query));
+    }
+}
+
+fn assert_mentions(text: &str, part: &str) {
+    assert!(text.contains(part), "{part:?} is not in:\n{text}");
+}
+
+const DEPOT: &str = "CREATE TABLE sales (id int PRIMARY KEY, receipt text UNIQUE, fare int);
+    CREATE TABLE payments (id int PRIMARY KEY, sale int REFERENCES Sales ON DELETE CASCADE);
+    INSERT INTO sales SELECT value, 'r' || value, 5 FROM generate_series(1, 12) AS value;
+    INSERT INTO payments VALUES (1, 1), (8, 8);";
+const LOSER: &str = "DELETE FROM payments; DELETE FROM sales WHERE id IN (1, 7, 8);
+    UPDATE sales SET fare = 6 WHERE id IN (2, 3, 4, 5);
+    UPDATE sales SET receipt = 'x' WHERE id = 9; UPDATE sales SET receipt = 'r9' WHERE id = 10;
+    UPDATE sales SET receipt = 'r10' WHERE id = 9;
+    INSERT INTO sales VALUES (20, 'b20', 1), (21, 'both', 1), (22, 'b22', 1);
+    INSERT INTO payments VALUES (2, 20), (3, 21), (4, 22), (5, 6);";
+const WINNER: &str =
+    "UPDATE sales SET fare = 7 WHERE id IN (3, 8, 11); UPDATE sales SET fare = 6 WHERE id = 4;
+    DELETE FROM sales WHERE id IN (5, 6);
+    INSERT INTO sales VALUES (20, 'a20', 2), (30, 'both', 2); INSERT INTO payments VALUES (9, 7);";
+
+fn lists_and_applies_once(split: &Split) {
+    assert!(split.recover().gaps.is_empty());
+    let expected = [
+        "payments delete 1",
+        "payments insert 2 parent_in_conflict",
+        "payments insert 3 parent_in_conflict",
+        "payments insert 4",
+        "payments insert 5 parent_in_conflict",
+        "payments delete 8 parent_in_conflict",
+        "sales delete 1",
+        "sales update 2",
+        "sales update 3 changed_by_both",
+        "sales update 4 same_on_winner",
+        "sales update 5 deleted_by_winner",
+        "sales delete 7 still_referred_to",
+        "sales delete 8 changed_by_both",
+        "sales update 9",
+        "sales update 10",
+        "sales insert 20 key_used_by_both",
+        "sales insert 21 value_taken",
+        "sales insert 22",
+    ];
+    assert_eq!(split.list(), expected);
+    let rows = ["before", "after", "winner"].map(|it| split.entries()[8][it].clone());
+    assert_eq!(rows, [5, 6, 7].map(|fare| json!({"id": 3, "receipt": "r3", "fare": fare})));
+
+    let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+    let all = || live.sql("SELECT * FROM sales ORDER BY id; SELECT * FROM payments ORDER BY id;");
+    let later_sales = [
+        (
+            "UPDATE sales SET fare = 9 WHERE id = 10;",
+            "UPDATE sales SET fare = 5 WHERE id = 10;",
+            "no longer",
+        ),
+        (
+            "INSERT INTO payments VALUES (50, 1);",
+            "DELETE FROM payments WHERE id = 50;",
+            "foreign key",
+        ),
+        (
+            "INSERT INTO sales VALUES (22, 'a', 1);",
+            "DELETE FROM sales WHERE id = 22;",
+            "constraint",
+        ),
+    ];
+    for (sale, undo, complaint) in later_sales {
+        live.sql(sale);
+        let before = all();
+        assert_mentions(&live.try_sql(&sql).unwrap_err(), complaint);
+        assert_eq!(all(), before);
+        live.sql(undo);
+    }
+    live.sql(&sql);
+    assert_mentions(&live.try_sql(&sql).unwrap_err(), "no longer as expected");
+    let expected = "2|r2|6 3|r3|7 4|r4|6 7|r7|5 8|r8|7 9|r10|5 10|r9|5 11|r11|7 12|r12|5 \
+        20|a20|2 22|b22|1 30|both|2 4|22 8|8 9|7";
+    assert_eq!(all().replace('\n', " "), expected);
+}
+
+#[test]
+fn sqlite_lists_what_the_loser_did_and_applies_it_once() {
+    lists_and_applies_once(&Split::sqlite(DEPOT, LOSER, WINNER));
+}
+
+#[test]
+fn postgres_lists_what_the_loser_did_and_applies_it_once() {
+    lists_and_applies_once(&Split::postgres(DEPOT, LOSER, WINNER));
+}
+
+#[test]
+fn sqlites_odd_values_and_names_come_back_exactly_and_no_trigger_fires_twice() {
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        let table = "\"a'\"\"\n.b\"";
+        let values = "('=1+1'), ('it''s; --'), ('é' || char(13, 10, 9) || '.quit\\'), ('a' || char(0) || 'b'), \
+            (''), (NULL), (x'00ff'), (x''), (0.1 + 0.2), (1e300), (-9e999), (-9223372036854775808), ('007')";
+        let split = Split::sqlite(
+            &format!(
+                "PRAGMA encoding = '{encoding}'; PRAGMA journal_mode = wal;
+                CREATE TABLE {table} (id INTEGER PRIMARY KEY AUTOINCREMENT, v, n INT, twice AS (id * 2));
+                CREATE TABLE log (id INT PRIMARY KEY) WITHOUT ROWID;
+                CREATE TRIGGER t AFTER INSERT ON {table} BEGIN INSERT INTO log VALUES (new.id); END;
+                INSERT INTO {table} (v) VALUES {values};"
+            ),
+            &format!("UPDATE {table} SET n = 1; INSERT INTO {table} (v) VALUES {values};"),
+            "",
+        );
+        let query =
+            format!("SELECT id, n, typeof(v), hex(v), quote(v) FROM {table}; SELECT * FROM log;");
+        split.assert_applies_exactly(&query);
+        assert_eq!(split.entries()[2]["after"]["v"], "é\r\n\t.quit\\");
+        let sheet = split.read("a---n-b.csv");
+        [",\"'=1+1\",", ",\"'007\",", ",\"'-9223372036854775808\","]
+            .iter()
+            .for_each(|it| assert_mentions(&sheet, it));
+    }
+}
+
+#[test]
+fn postgres_odd_values_and_names_come_back_exactly_and_its_numbers_go_on() {
+    let table = "\"S;\n\n\".\"a'\"\"\\ :b\"";
+    let insert = format!(
+        r#"INSERT INTO {table} (t, n, f, j, b, at, c, ok, a) VALUES
+        (E'=it''s\\.\n\\! :x\r\t\x01é', 1.10, 0.1::float8 + 0.2, '{{"a": "\n"}}', '\x00ff', now(), 'a', true, '{{1,NULL}}'),
+        ('\N', 'NaN', '-Infinity', 'null', '', 'infinity', '', false, '{{}}'),
+        ('backend> 1', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);"#
+    );
+    let split = Split::postgres(
+        &format!(
+            "CREATE SCHEMA \"S;\n\n\"; CREATE TABLE {table} (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+                t text, n numeric(5,2), f float8, j json, b bytea, at timestamptz, c char(3), ok bool, a int[],
+                seen int, twice int GENERATED ALWAYS AS (id * 2) STORED);
+            CREATE TABLE log (id serial PRIMARY KEY) PARTITION BY HASH (id);
+            CREATE TABLE part PARTITION OF log FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+            CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log DEFAULT VALUES; RETURN NULL; END';
+            CREATE TRIGGER t AFTER INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION f(); {insert}
+            ALTER DATABASE postgres SET datestyle = 'SQL, DMY'; ALTER DATABASE postgres SET timezone = 'Asia/Tokyo';"
+        ),
+        &format!("UPDATE {table} SET seen = 1; {insert}"),
+        "",
+    );
+    split.assert_applies_exactly(&format!(
+        "INSERT INTO {table} DEFAULT VALUES; DELETE FROM {table} WHERE id > 6; DELETE FROM log WHERE id > 6;
+        SELECT * FROM {table} ORDER BY id; SELECT * FROM log ORDER BY id;"
+    ));
+    let row = &split.entries()[0]["after"];
+    assert_eq!([&row["t"], &row["ok"]], [&json!("=it's\\.\n\\! :x\r\t\x01é"), &json!(true)]);
+}
+
+#[test]
+fn postgres_names_what_it_cannot_list_and_writes_sql_for_each_database() {
+    let both = |sql: &str| format!("{sql}\n\\c latin\n{sql}\n\\c bytes\n{sql}\n");
+    let split = Split::postgres(
+        &format!(
+            "CREATE UNLOGGED TABLE fast (id int PRIMARY KEY);
+            CREATE DATABASE latin TEMPLATE template0 ENCODING 'LATIN1';
+            CREATE DATABASE bytes TEMPLATE template0 ENCODING 'SQL_ASCII'; {}",
+            both("CREATE TABLE sales (name text PRIMARY KEY);")
+        ),
+        &format!(
+            "{}INSERT INTO sales VALUES (E'\\xff'); SELECT lo_from_bytea(77, 'a');
+            ALTER SYSTEM SET shared_preload_libraries = 'not_here';
+            BEGIN; INSERT INTO sales VALUES ('maybe'); PREPARE TRANSACTION 'till';",
+            both("INSERT INTO sales VALUES ('é');")
+        ),
+        "",
+    );
+    let gaps = split.recover().gaps.join("\n");
+    ["fast: it is unlogged", "transaction till is undecided", "pg_largeobject"]
+        .iter()
+        .for_each(|it| assert_mentions(&gaps, it));
+    let live = split.open("winner");
+    for (database, expected) in [("postgres", "c3a9"), ("latin", "e9"), ("bytes", "c3a9\nff")] {
+        let sql = split.read(&format!("changes-{database}.sql"));
+        let query =
+            "SELECT encode(convert_to(name, getdatabaseencoding()), 'hex') FROM sales ORDER BY 1";
+        assert_eq!(live.sql(&format!("\\c {database}\n{sql}{query}")), expected);
+    }
+    drop(live);
+
+    symlink("/srv", split.path("winner/db/pg_tblspc/1")).unwrap();
+    assert_mentions(&split.try_recover(true).err().unwrap(), "pg_tblspc/1 is a symbolic link");
+    fs::write(split.path("loser/db/global/pg_control"), [7; 8192]).unwrap();
+    assert_mentions(
+        &split.try_recover(true).err().unwrap(),
+        "loser's version: db will not recover",
+    );
+}
+
+#[test]
+fn a_changed_schema_or_a_table_without_a_key_is_a_named_gap() {
+    let tables = ["altered", "dropped", "rekeyed", "theirs", "unused"];
+    let made = tables.map(|it| format!("CREATE TABLE {it} (id INT PRIMARY KEY);")).concat();
+    let split = Split::sqlite(
+        &format!(
+            "{made} CREATE TABLE fares (fare); INSERT INTO fares VALUES (5); CREATE TABLE idle (a);"
+        ),
+        "ALTER TABLE altered ADD note; INSERT INTO altered VALUES (1, 'n'); DROP TABLE dropped;
+        ALTER TABLE rekeyed RENAME id TO number; INSERT INTO theirs VALUES (2);
+        CREATE TABLE made (id INT PRIMARY KEY); INSERT INTO made VALUES (3);
+        INSERT INTO fares VALUES (5), (7), (7);",
+        "ALTER TABLE theirs ADD note; ALTER TABLE unused ADD note;",
+    );
+    let gaps = split.recover().gaps;
+    let named = Vec::from_iter(gaps.iter().map(|it| it.split(':').next().unwrap()));
+    assert_eq!(named, ["dropped", "altered", "made", "rekeyed", "fares", "theirs"]);
+    let expected = [
+        "altered insert 1 losers_schema",
+        "fares insert 5 no_key",
+        "fares insert 7 no_key",
+        "fares insert 7 no_key",
+        "made insert 3 losers_schema",
+        "theirs insert 2 winners_schema",
+    ];
+    assert_eq!(split.list(), expected);
+    assert!(split.read("summary.txt").starts_with("INCOMPLETE"));
+    assert!(!split.read("changes.sql").contains("INSERT"));
+}
+
+#[test]
+fn without_a_base_the_list_says_so_and_gets_no_sql() {
+    let split = Split::sqlite(
+        DEPOT,
+        "INSERT INTO sales VALUES (20, 'b', 1);",
+        "DELETE FROM sales WHERE id = 2;",
+    );
+    assert_mentions(&split.try_recover(false).unwrap().gaps[0], "no base");
+    assert_eq!(split.list(), ["sales insert 2 no_base", "sales insert 20 no_base"]);
+}
+
+#[test]
+fn a_long_chain_of_rows_follows_its_first_into_conflict() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INT PRIMARY KEY, last INT REFERENCES sales (ID), till);",
+        "INSERT INTO sales SELECT value, nullif(value - 1, 0), 'b' FROM generate_series(1, 3000);",
+        "INSERT INTO sales VALUES (1, NULL, 'a');",
+    );
+    assert_eq!(split.recover().conflicts, 3000);
+}
+
+#[test]
+fn a_file_that_is_missing_damaged_or_a_link_is_an_error_and_leaves_no_list() {
+    let mut split = Split::sqlite(DEPOT, LOSER, WINNER);
+    symlink(split.path("winner/db"), split.path("loser/link")).unwrap();
+    fs::write(split.path("loser/empty"), "").unwrap();
+    fs::write(split.path("loser/text"), "no database at all").unwrap();
+    File::options()
+        .write(true)
+        .open(split.path("base/db"))
+        .unwrap()
+        .write_all_at(&[9; 99], 4096)
+        .unwrap();
+    let sqlite = |path: &str| Database::Sqlite(path.into());
+    for (database, complaint) in [
+        (sqlite("/srv/depot/db"), "from the top of the volume"),
+        (sqlite("../winner/db"), "inside the volume"),
+        (sqlite("link"), "symbolic link"),
+        (sqlite("empty"), "no tables"),
+        (sqlite("text"), "will not recover"),
+        (sqlite("."), "not a file"),
+        (sqlite("db"), "in the base: db is damaged"),
+        (Database::Postgres(".".into(), None), "no PG_VERSION"),
+    ] {
+        split.database = database;
+        assert_mentions(&split.try_recover(true).err().unwrap(), complaint);
+    }
+    fs::write(split.path("loser/PG_VERSION"), "99\n").unwrap();
+    assert_mentions(&split.try_recover(true).err().unwrap(), "install postgresql-99");
+}
+
+#[test]
+fn a_case_that_is_not_as_it_was_written_is_refused() {
+    let split = Split::sqlite(DEPOT, LOSER, WINNER);
+    let complaint = || format!("{:#}", Case::read(&split.path("case")).err().unwrap());
+    split.recover();
+    assert!(Folder::new(&split.path("case")).is_err());
+    fs::write(split.path("case/notes.txt"), "entered again").unwrap();
+    assert_eq!(Case::read(&split.path("case")).unwrap().changes, 18);
+    fs::write(split.path("case/changes.json"), "[]").unwrap();
+    assert_mentions(&complaint(), "changes.json is missing, or has changed");
+    fs::remove_file(split.path("case/case.json")).unwrap();
+    assert_mentions(&complaint(), "has no case.json");
+}

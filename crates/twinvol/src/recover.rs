@@ -1,0 +1,146 @@
+//! `twinvol recover`: mounts the base, the loser and the winner on overlays, and has them compared.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, Args};
+use twinvol_admin::control::Subject;
+use twinvol_admin::report::Report;
+use twinvol_host::directory::Directory;
+use twinvol_mirror::{Freshness, State};
+use twinvol_recover::case::{Folder, Origin};
+use twinvol_recover::{Database, Progress, Request, Scratch, Versions};
+
+use crate::args::Node;
+use crate::mount::overlay::Overlay;
+use crate::mount::{self, readings};
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("kind").required(true)))]
+pub(super) struct Recover {
+    #[command(flatten)]
+    node: Node,
+    /// A copy's id, or the loser's name: for its side of a divergence, and afterwards for its one unsettled copy
+    #[arg(value_name = "ID|NAME")]
+    version: String,
+    /// SQLite's file, from the top of the volume
+    #[arg(long, value_name = "FILE", group = "kind")]
+    sqlite: Option<PathBuf>,
+    /// PostgreSQL's data directory, from the top of the volume
+    #[arg(long, value_name = "FOLDER", group = "kind")]
+    postgres: Option<PathBuf>,
+    /// Only this one of PostgreSQL's databases
+    #[arg(long, value_name = "NAME", conflicts_with = "sqlite")]
+    database: Option<String>,
+    /// A new or empty folder, for the summary, the lists and the SQL
+    #[arg(long, value_name = "CASE")]
+    out: PathBuf,
+    /// As `diff` numbers it; needed only if several have a file system
+    #[arg(long, value_name = "NUMBER")]
+    partition: Option<u32>,
+    /// List the rows that the winner lacks or has otherwise, which is inexact, and gets no SQL
+    #[arg(long)]
+    without_base: bool,
+}
+
+pub(super) fn recover(args: &Recover) -> Result<()> {
+    let directory = args.node.directory();
+    let database = match (&args.sqlite, &args.postgres) {
+        (Some(file), _) => Database::Sqlite(file.clone()),
+        (_, folder) => {
+            Database::Postgres(folder.clone().unwrap_or_default(), args.database.clone())
+        }
+    };
+    let report = mount::steady_report(&directory)?;
+    let (loser, _) = mount::find(&report, &args.version)?;
+    let (origin, winner) = identify(&directory, &report, &loser)?;
+    let base = (!args.without_base).then(|| crate::base::of(&report, &loser)).transpose();
+    let base = base.map_err(|reason| {
+        anyhow::anyhow!("{reason}. For an inexact list, which says so, add --without-base")
+    })?;
+    let origin = Origin { base: base.map(|it| it.to_string()), ..origin };
+
+    let (folder, scratch) = (Folder::new(&args.out)?, Scratch::new()?);
+    let mount = |name: &str, subject| {
+        let (overlay, point) = (Overlay::open(&directory, subject)?, scratch.folder(name)?);
+        let mounted =
+            mount::only_place(&overlay, args.partition).and_then(|it| overlay.mount(&it, &point));
+        mounted.map(|()| point).with_context(|| format!("cannot read the {name}"))
+    };
+    let (loser, winner) = (mount("loser", loser)?, mount("winner", winner)?);
+    let base = base.map(|id| mount("base", Subject::Copy(id))).transpose()?;
+    let versions = Versions { base: base.as_deref(), loser: &loser, winner: &winner };
+    let (case, summary) = showing_progress(|progress| {
+        let request =
+            Request { database: &database, versions, origin, scratch: &scratch, progress };
+        twinvol_recover::recover(request, folder)
+    })?;
+
+    say!("{}", summary.trim_end());
+    let out = args.out.display();
+    ensure!(case.gaps.is_empty(), "the list in {out} is incomplete; its summary names the gaps");
+    match &case.origin.copy {
+        Some(id) => eprintln!(
+            "\nAll this is in {out}. Once it is dealt with: twinvol settle {} {id} --evidence {out}",
+            crate::shell_word(&directory)
+        ),
+        None => eprintln!(
+            "\nAll this is in {out}. It holds if {} loses, and writes nothing more.",
+            case.origin.loser
+        ),
+    }
+    Ok(())
+}
+
+/// Says which version the loser is, and finds the one that it lost to, or would.
+fn identify(directory: &Directory, report: &Report, loser: &Subject) -> Result<(Origin, Subject)> {
+    let status = &report.status;
+    let (node, copy, winner) = match loser {
+        Subject::OwnVolume => (status.node.clone(), None, Subject::PeersVolume),
+        Subject::PeersVolume => (status.peer.clone().unwrap_or_default(), None, Subject::OwnVolume),
+        Subject::Copy(id) => {
+            let Some(copy) = report.copies.iter().find(|it| it.id == id.to_string()) else {
+                bail!(
+                    "that is a snapshot, which lost to nothing; give a copy, from `twinvol copies`"
+                )
+            };
+            mount::check_whole(copy)?;
+            ensure!(
+                copy.replica
+                    || status.state == State::Diverged
+                    || status.freshness != Freshness::Behind,
+                "this node is behind, so it lacks some of the winner's rows; wait until it is \
+                 connected, or use the other node"
+            );
+            (copy.node.clone(), (!copy.replica).then(|| copy.id.clone()), Subject::OwnVolume)
+        }
+    };
+    // Taken first, so that it names no write that the list lacks.
+    let fingerprint = readings::fingerprint(directory, loser.clone())?;
+    Ok((
+        Origin { volume: status.volume.clone(), loser: node, copy, fingerprint, base: None },
+        winner,
+    ))
+}
+
+/// One line that changes on a terminal, and a line now and then in a log.
+fn showing_progress<T>(work: impl FnOnce(&Progress) -> T) -> T {
+    let (progress, is_terminal) = (&Progress::default(), io::stderr().is_terminal());
+    let interval = Duration::from_millis(if is_terminal { 250 } else { 5000 });
+    thread::scope(|scope| {
+        let (_until_the_end, end) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while end.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                if is_terminal { eprint!("\r{progress}\x1b[K") } else { eprintln!("{progress}") }
+            }
+            if is_terminal {
+                eprint!("\r\x1b[K");
+            }
+        });
+        work(progress)
+    })
+}

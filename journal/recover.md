@@ -1,0 +1,34 @@
+# Recovering sales
+
+## The problem
+
+The runbook compared the loser's rows with the winner's. For 206 changes it listed 225 rows ([U13](bugs/U13-the-list-of-missing-sales-is-inexact.md)),
+looked at one table, and did nothing to put them back. With [the base](base.md), each row's three versions show who changed it.
+
+## Choices
+
+None of the rejected options was built, so they have no figures.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reads the files | The database's own program, on an overlay. `postgres --single` needs no role, password or socket | A linked SQLite would parse the peer's bytes as root. A second server needs a role's name, and a wait for its start |
+| As whom | `nobody`, after changing the files' owner on the overlay | As `postgres`, it could open the live files and socket, which no network namespace hides |
+| Where rows are compared | Lines through `sort`, and one merge for both databases | A join needs all three versions in one server. `ORDER BY` depends on collations, and spills into a volume that may be full |
+| Cleaning up | A shell that waits for the end of a pipe, so it also works after SIGKILL | A private mount namespace copies the service's mount, and can keep its device in use |
+| The order of statements | Triggers and foreign keys off, all removals, all additions, and then a count of dangling rows | Sorting tables by foreign keys fails on cycles and swapped unique values. Triggers would repeat what the list already has |
+| A table without a key | Whole rows, as a named gap | SQLite's `rowid` changes with `VACUUM`. And an insert without a key could apply twice |
+| A list with gaps | Written, with exit status 1 | An error would let one log table hide all sales |
+
+## Conflicts spread
+
+Comparing row by row is not enough. If both sides sold a ticket 7, the loser's payment for it may have a free key, and would go in against the winner's ticket, with
+every constraint satisfied. So conflicts follow foreign keys and unique values. The ties are sorted on disk, and read again until nothing more is marked.
+A table in which each row refers to the one before could take a pass for each row, so after 32 passes all tied changes of that table are held back.
+
+Equal changes on both sides are conflicts too. Two tills that each turn a count of 5 into 6 have sold two tickets.
+
+## Wrong guesses
+
+- A test expected a committed update, and the list rightly lacked it. With `synchronous = FULL`, SQLite does not sync the removal of its journal, so the volume still had it, and recovery rolled back.
+  The list has what would survive a power loss.
+- `quick_check` was expected to report damage as a row. For a bad root page it fails, which at first counted only as a gap.
