@@ -1,4 +1,4 @@
-//! Follows docs/runbook.md to the letter, from "diverged" to the missing sales.
+//! Follows docs/runbook.md to the letter, from "diverged" to a settled copy.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use serde_json::Value;
 use twinvol_rig::nbd::Uri;
 use twinvol_rig::{Pair, run, tied_command, wait_until};
 
@@ -92,12 +93,12 @@ fn from_diverged_to_the_missing_sales(table: Option<&str>, bytes: Range<u64>) {
     pair.rejoin("diverged");
     pair.wait_for_replicas();
 
-    let auditor = Auditor::new(&pair, &office_a, "sales.db", "psql");
+    let auditor = Auditor::new(&pair, &office_a, "sales.db", "postgres");
     assert_mentions(&auditor.follow(1..=1), "/sales.db-wal");
     // Before the resolve, and after it.
-    auditor.follow(3..=4);
+    auditor.follow(3..=3);
     assert_eq!(auditor.tickets(), BTreeSet::from_iter(missing.clone()));
-    tool(BINARY, &["unmount", text(&auditor.case.0)]);
+    fs::remove_dir_all(&auditor.case).unwrap();
     auditor.follow(2..=2);
     drop((till_b, office_b));
     pair.wait_for("connected");
@@ -108,24 +109,24 @@ fn from_diverged_to_the_missing_sales(table: Option<&str>, bytes: Range<u64>) {
 
     auditor.follow(3..=5);
     assert_eq!(auditor.tickets(), BTreeSet::from_iter(missing));
-    let evidence = tool("sha256sum", &[text(&auditor.missing)]);
+    let evidence = tool("sha256sum", &[text(&auditor.case.join("case.json"))]);
     for node in pair.nodes() {
         assert_eq!(hash(&copy_uri(&copy_of(node, "b"))), before);
         assert_mentions(&node.run("audit", &[]).ok(), &evidence[..64]);
     }
-    assert_eq!(sales_in(&office_a.database()), BTreeSet::from_iter(0..170));
+    // The tickets that only the loser had sold are back.
+    assert_eq!(sales_in(&office_a.database()), BTreeSet::from_iter(0..180));
 }
 
 struct Auditor {
     settings: String,
     other_database: &'static str,
-    case: MountPoint,
-    missing: PathBuf,
+    case: PathBuf,
 }
 
 impl Auditor {
     fn new(pair: &Pair, live: &Office, files: &str, other_database: &'static str) -> Auditor {
-        let (case, missing) = (MountPoint::new(), pair.scratch().join("missing.csv"));
+        let case = pair.scratch().join("case");
         let settings = settings(&[
             ("NODE", text(&pair.a.settings.dir)),
             ("WINNER", "a"),
@@ -133,12 +134,11 @@ impl Auditor {
             ("FILES", files),
             ("DATABASE", "postgres"),
             ("LIVE", text(&live.mount.join(""))),
-            ("CASE", text(&case.0)),
-            ("MISSING", text(&missing)),
+            ("CASE", text(&case)),
         ]);
-        let lines = commands(1..=4, other_database).replace("\\\n", "").lines().count();
-        assert!(lines <= 6, "it takes {lines} commands");
-        Auditor { settings: settings + "export PGHOST=$LIVE/pg\n", other_database, case, missing }
+        let lines = commands(1..=5, other_database).replace("\\\n", "").lines().count();
+        assert!(lines <= 5, "it takes {lines} commands");
+        Auditor { settings: settings + "export PGHOST=$LIVE/pg\n", other_database, case }
     }
 
     fn follow(&self, steps: RangeInclusive<u32>) -> String {
@@ -151,8 +151,10 @@ impl Auditor {
     }
 
     fn tickets(&self) -> BTreeSet<u32> {
-        let found = fs::read_to_string(&self.missing).unwrap();
-        found.lines().skip(1).map(|row| row.split(',').next().unwrap().parse().unwrap()).collect()
+        let found = fs::read(self.case.join("changes.json")).unwrap();
+        let found: Vec<Value> = serde_json::from_slice(&found).unwrap();
+        assert!(found.iter().all(|it| it["change"] == "insert"));
+        found.iter().map(|it| it["key"]["ticket"].to_string().parse().unwrap()).collect()
     }
 }
 
@@ -225,10 +227,10 @@ fn an_auditor_finds_the_missing_sales_in_postgresql_and_releases_the_copy() {
     pair.rejoin("diverged");
     pair.wait_for_replicas();
 
-    let auditor = Auditor::new(&pair, &office_a, "pg", "sqlite3");
+    let auditor = Auditor::new(&pair, &office_a, "pg", "sqlite");
     assert_mentions(&auditor.follow(1..=6), "/pg/pg_wal/");
     assert_eq!(auditor.tickets(), BTreeSet::from_iter(100..180));
-    assert_eq!(live.query("SELECT count(*) FROM sales"), "160\n");
+    assert_eq!(live.query("SELECT count(*) FROM sales"), "180\n");
     assert!(divergence_copies(&pair.b).is_empty());
 }
 
@@ -248,17 +250,4 @@ fn every_state_has_a_section() {
     for state in ["Joining", "Connected", "Resyncing", "Separated", "Diverged", "Failed"] {
         assert!(RUNBOOK.contains(&format!("\n## {state}\n")), "{state}");
     }
-}
-
-#[test]
-fn equal_rows_that_the_winner_lacks_are_each_listed() {
-    let place = tempfile::tempdir().unwrap();
-    let script = format!(
-        "CASE=case LIVE=live FILES=db MISSING=missing; mkdir case live
-        sqlite3 live/db 'CREATE TABLE sales (fare); INSERT INTO sales VALUES (5)'; cp live/db case
-        sqlite3 case/db 'INSERT INTO sales VALUES (5), (7), (7)'\n{}cat missing",
-        commands(4..=4, "psql")
-    );
-    let listed = run(tied_command("bash").args(["-ec", &script]).current_dir(place.path())).ok();
-    assert_eq!(Vec::from_iter(listed.lines().skip(1)), ["5", "7", "7"]);
 }
