@@ -15,7 +15,8 @@ pub(crate) enum Conflict {
     DeletedByWinner,
     SameOnWinner,
     ValueTaken,
-    ParentInConflict,
+    #[serde(rename = "parent_in_conflict")]
+    ParentHeldBack,
     StillReferredTo,
     LongChain,
     NoKey,
@@ -33,7 +34,7 @@ impl Conflict {
             Conflict::DeletedByWinner => "the winner deleted this row",
             Conflict::SameOnWinner => "the winner made the same change, maybe for another sale",
             Conflict::ValueTaken => "the winner has another row with one of its unique values",
-            Conflict::ParentInConflict => "it refers to a row that is in conflict, or is gone",
+            Conflict::ParentHeldBack => "it refers to a row that is in conflict, or is gone",
             Conflict::StillReferredTo => "a row that stays refers to it",
             Conflict::LongChain => "it may be part of a long chain of rows in conflict",
             Conflict::NoKey => "it has no key, so an update shows as a delete and an insert",

@@ -33,9 +33,9 @@ enum Topic {
 
 const CONFLICTS: [Conflict; 4] = [
     Conflict::ValueTaken,
-    Conflict::ParentInConflict,
+    Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
-    Conflict::ParentInConflict,
+    Conflict::ParentHeldBack,
 ];
 
 /// Causes sort before dependants.
