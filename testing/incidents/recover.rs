@@ -48,7 +48,6 @@ fn the_list_has_the_losers_206_changes_and_settles_only_its_own_copy() {
         &(sell("south", 200) + "UPDATE sales SET refunded = 1 WHERE id BETWEEN 101 AND 105"),
     );
     pair.rejoin("diverged");
-    pair.wait_for_replicas();
 
     // Before the resolve, each node can show what either side would lose.
     let case = |name: &str| pair.scratch().join(name);

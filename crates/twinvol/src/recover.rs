@@ -2,16 +2,18 @@
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
+use std::sync::Once;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
-use twinvol_admin::control::Subject;
+use twinvol_admin::control::client::Connection;
+use twinvol_admin::control::{Query, Subject};
 use twinvol_admin::report::Report;
 use twinvol_host::directory::Directory;
-use twinvol_mirror::{Freshness, State};
+use twinvol_mirror::{Freshness, Refusal, State};
 use twinvol_recover::case::{Folder, Origin};
 use twinvol_recover::{Database, Progress, Request, Scratch, Versions};
 
@@ -55,8 +57,7 @@ pub(super) fn recover(args: &Recover) -> Result<()> {
             Database::Postgres(folder.clone().unwrap_or_default(), args.database.clone())
         }
     };
-    let report = mount::steady_report(&directory)?;
-    let (loser, _) = mount::find(&report, &args.version)?;
+    let (report, loser) = find_loser(&directory, &args.version)?;
     let (origin, winner) = identify(&directory, &report, &loser)?;
     let base = (!args.without_base).then(|| crate::base::of(&report, &loser)).transpose();
     let base = base.map_err(|reason| {
@@ -94,6 +95,28 @@ pub(super) fn recover(args: &Recover) -> Result<()> {
         ),
     }
     Ok(())
+}
+
+/// Just after two sides have met, each is still fetching the other's version, so this waits for that.
+fn find_loser(directory: &Directory, name: &str) -> Result<(Report, Subject)> {
+    let lacks_replica = || {
+        let opened = Connection::require(directory)?.ask(&Query::Open(Subject::PeersVolume));
+        anyhow::Ok(opened.is_err_and(|it| it.to_string() == Refusal::NoWholeReplica.to_string()))
+    };
+    let once = Once::new();
+    loop {
+        let report = mount::steady_report(directory)?;
+        let (loser, _) = mount::find(&report, name)?;
+        if matches!(loser, Subject::Copy(_)) || !report.status.linked || !lacks_replica()? {
+            return Ok((report, loser));
+        }
+        once.call_once(|| {
+            eprintln!(
+                "Waiting for the other node's version; `twinvol status` shows how far that is."
+            )
+        });
+        thread::sleep(Duration::from_millis(200));
+    }
 }
 
 /// Says which version the loser is, and finds the one that it lost to, or would.
