@@ -8,6 +8,8 @@
 //! forget one is safe too: less can then be proved, never more. But it raises false alarms, so none
 //! is forgotten that a version or the memo still names.
 
+mod tip;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -15,6 +17,8 @@ use std::str::FromStr;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+pub use self::tip::Tip;
 
 /// No honest number gets this far, and one that starts below it never overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -70,10 +74,6 @@ pub struct WriteNumber {
     pub count: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode)]
-#[cbor(transparent)]
-pub struct Tip(BTreeMap<GenerationId, u64>);
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generation {
     pub id: GenerationId,
@@ -84,67 +84,6 @@ pub struct Generation {
     /// The node whose clients made its writes, if any did.
     pub writer: Option<String>,
     pub began_unix_seconds: u64,
-}
-
-impl Tip {
-    pub fn write_numbers(&self) -> impl DoubleEndedIterator<Item = WriteNumber> + '_ {
-        self.0.iter().map(|(&generation, &count)| WriteNumber { generation, count })
-    }
-
-    pub fn add(&mut self, write_number: WriteNumber) {
-        let count = self.0.entry(write_number.generation).or_default();
-        *count = write_number.count.max(*count);
-    }
-
-    pub fn union(&self, other: &Tip) -> Tip {
-        self.write_numbers().chain(other.write_numbers()).collect()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// How many writes of this generation it names itself.
-    pub fn count_of(&self, generation: GenerationId) -> u64 {
-        self.0.get(&generation).copied().unwrap_or(0)
-    }
-
-    /// This needs no walk through the history, and is the usual case.
-    fn names_all(&self, part: &Tip) -> bool {
-        part.write_numbers().all(|it| self.count_of(it.generation) >= it.count)
-    }
-
-    pub fn newest(&self) -> Option<GenerationId> {
-        self.0.keys().next_back().copied()
-    }
-
-    /// The depth of a generation that comes after it.
-    pub fn next_depth(&self) -> u64 {
-        self.newest().map_or(0, |newest| newest.depth + 1)
-    }
-
-    pub fn is_sound(&self) -> bool {
-        let is_sound =
-            |s: WriteNumber| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
-        self.write_numbers().all(is_sound)
-    }
-}
-
-/// Its tagged form comes only from the peer, and is checked. Only the message's length limits its own.
-/// Each cut can add to a saved tip, and a node that refused that would never meet its peer again.
-impl<C> Decode<'_, C> for Tip {
-    fn decode(from: &mut minicbor::Decoder, _: &mut C) -> Result<Tip, minicbor::decode::Error> {
-        let tip = Some(Tip(from.decode()?)).filter(Tip::is_sound);
-        tip.ok_or_else(|| minicbor::decode::Error::message("a tip's numbers are out of range"))
-    }
-}
-
-impl FromIterator<WriteNumber> for Tip {
-    fn from_iter<I: IntoIterator<Item = WriteNumber>>(write_numbers: I) -> Tip {
-        let mut tip = Tip::default();
-        write_numbers.into_iter().for_each(|write_number| tip.add(write_number));
-        tip
-    }
 }
 
 impl Generation {
@@ -230,7 +169,7 @@ impl History {
     /// walk answers for many, if they are asked for newest first.
     fn go_back_to(&self, generation: GenerationId, tip: &mut Tip) -> u64 {
         while let Some(newer) = tip.newest().filter(|&newest| newest > generation) {
-            tip.0.remove(&newer);
+            tip.pop_newest();
             self.add_parents(newer, tip);
         }
         tip.count_of(generation)
@@ -241,7 +180,7 @@ impl History {
     fn walk(&self, ours: &Tip, theirs: &Tip) -> impl Iterator<Item = (WriteNumber, u64)> + use<'_> {
         let (mut ours, mut theirs) = (ours.clone(), theirs.clone());
         std::iter::from_fn(move || {
-            let (generation, count) = ours.0.pop_last()?;
+            let WriteNumber { generation, count } = ours.pop_newest()?;
             let shared = self.go_back_to(generation, &mut theirs);
             if shared == 0 {
                 self.add_parents(generation, &mut ours);
@@ -298,10 +237,9 @@ impl History {
     pub fn without(&self, tip: &Tip, dropped: impl IntoIterator<Item = WriteNumber>) -> Tip {
         let mut left = self.unfolded(tip);
         for write in dropped.into_iter().filter(|it| self.get(it.generation).is_some()) {
-            left.0.entry(write.generation).and_modify(|it| *it = (*it).min(write.count - 1));
+            left.cut_before(write);
         }
-        left.0.retain(|_, count| *count > 0);
-        self.shortened(&left)
+        self.shortened(&left.write_numbers().filter(|it| it.count > 0).collect())
     }
 
     /// The writes that both have.

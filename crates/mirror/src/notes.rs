@@ -157,6 +157,10 @@ pub(super) fn encode(value: &impl Serialize) -> bytes::Bytes {
     postcard::to_stdvec(value).expect("writing to memory cannot fail").into()
 }
 
+pub(super) fn append(value: &impl Serialize, to: &mut Vec<u8>) {
+    *to = postcard::to_extend(value, std::mem::take(to)).expect("writing to memory cannot fail");
+}
+
 pub(super) fn save(store: &mut Store, key: NoteKey, value: &impl Serialize) {
     store.log(Record::Note { key, bytes: encode(value) });
 }

@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use twinvol_history::WriteNumber;
 use twinvol_store::{Record, Store};
 
-use crate::notes::RECEIPTS;
+use crate::notes::{self, RECEIPTS};
 
 /// Twice as many as the daemon admits requests.
 pub(crate) const MAX_RECEIPTS: usize = 1 << 14;
 /// The note grows until it has so many more than twice those that are needed.
 const SLACK: usize = 256;
+const USUAL_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Receipt {
@@ -70,10 +71,9 @@ impl Receipts {
             return;
         }
         let encode = |from: usize| {
-            let add = |bytes, (_, receipt): &(u64, Receipt)| {
-                postcard::to_extend(receipt, bytes).expect("writing to memory cannot fail")
-            };
-            self.needed.range(from..).fold(Vec::new(), add).into()
+            let mut bytes = Vec::with_capacity((self.needed.len() - from) * USUAL_BYTES);
+            self.needed.range(from..).for_each(|(_, receipt)| notes::append(receipt, &mut bytes));
+            bytes.into()
         };
         self.saved += unsaved;
         store.log_lazily(if self.saved > 2 * self.needed.len() + SLACK {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use twinvol_history::{GenerationId, History, WriteNumber};
 use twinvol_memo::{Digest, Key};
 use twinvol_store::disk::{Disk, Op, OpId, Outcome};
@@ -139,9 +140,8 @@ impl Log {
 
     pub(crate) fn step(&mut self, step: &Step) {
         self.progress.step(step).expect("a step that is made fits");
-        if let Some(steps) = self.steps.take() {
-            self.steps =
-                Some(postcard::to_extend(step, steps).expect("writing to memory cannot fail"));
+        if let Some(steps) = &mut self.steps {
+            notes::append(step, steps);
         }
     }
 
@@ -201,14 +201,16 @@ impl Log {
         self.receipts.flush(&mut self.store);
         // Whatever must be durable has made the batch urgent. A confirmation that is lost only
         // leaves more in doubt.
-        match self.steps.replace(Vec::new()) {
+        match &mut self.steps {
             Some(steps) if steps.is_empty() => {}
             Some(steps) if self.step_bytes < MAX_STEP_BYTES => {
                 self.step_bytes += steps.len();
-                self.store.log_lazily(Record::Append { key: PROGRESS, bytes: steps.into() });
+                let bytes = Bytes::copy_from_slice(steps);
+                self.store.log_lazily(Record::Append { key: PROGRESS, bytes });
+                steps.clear();
             }
             Some(_) | None => {
-                self.step_bytes = 0;
+                (self.steps, self.step_bytes) = (Some(Vec::new()), 0);
                 let bytes = notes::encode(&self.progress);
                 self.store.log_lazily(Record::Note { key: PROGRESS, bytes });
             }

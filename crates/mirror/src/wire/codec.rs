@@ -34,8 +34,8 @@ impl Message {
         let mut parts = Vec::with_capacity(2);
         parts.push(Bytes::new());
         self.for_each_payload(|data| parts.push(std::mem::take(data)));
-        let mut head = postcard::to_extend(&self, Vec::with_capacity(64))
-            .expect("writing to memory cannot fail");
+        let mut head = Vec::with_capacity(64);
+        crate::notes::append(&self, &mut head);
         for part in &parts[1..] {
             head.put_u32_le(u32::try_from(part.len()).expect("a request's size is bounded"));
         }

@@ -14,7 +14,7 @@ impl Writes {
     pub(crate) fn abandon(&mut self, out: &mut Out, client: ClientId, error: RequestError) {
         self.dating.forget(client);
         let is_theirs = |write: &Write| write.origin.client() == Some(client);
-        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_mut());
+        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_deref_mut());
         let noting = self.noting.iter_mut().map(|(_, write)| write);
         for write in applied.chain(self.forwarded.values_mut()).chain(noting) {
             write.is_abandoned |= is_theirs(write);
@@ -60,7 +60,7 @@ impl Writes {
             }
             applied.write_number = None;
             if let Some(write) = applied.write.take() {
-                self.finish(out, write, Err(error));
+                self.finish(out, *write, Err(error));
             }
         }
     }

@@ -48,6 +48,9 @@ impl Writes {
     }
 
     pub(super) fn complete_guests(&mut self, versions: &Versions, out: &mut Out) {
+        if self.noting.is_empty() {
+            return;
+        }
         let saved = self
             .noting
             .partition_point(|&(save, _)| versions.durability().may_answer_as_guest(save));

@@ -41,7 +41,7 @@ impl Writes {
         let mut is_behind_peers = false;
         let oldest = self.applied.iter().filter(|it| !it.wait.is_confirmed()).find_map(|it| {
             is_behind_peers |= it.wait.is_in_feed();
-            let write = it.write.as_ref().filter(is_own)?;
+            let write = it.write.as_deref().filter(is_own)?;
             Some((write, it.mirrored_at.or(is_behind_peers.then_some(write.arrived))?))
         });
         // Its time in this node's own queue does not count, but an earlier trip to the peer does.
@@ -66,7 +66,7 @@ impl Writes {
             under_way: match self.answered {
                 0 => 0,
                 _ => {
-                    self.applied.iter().flat_map(|it| &it.write).filter(is_own).count()
+                    self.applied.iter().filter_map(|it| it.write.as_deref()).filter(is_own).count()
                         + self.forwarded.len()
                 }
             },

@@ -155,7 +155,7 @@ impl Writes {
         let Writes { dating, queue, parked, forwarded, applied, .. } = self;
         dating.late.expire(now, |time| {
             let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
-            let writes = unapplied.chain(applied.iter().flat_map(|it| &it.write));
+            let writes = unapplied.chain(applied.iter().filter_map(|it| it.write.as_deref()));
             writes.filter_map(Write::caller).any(|it| it.sent_after < time)
         });
     }
