@@ -22,6 +22,7 @@
 //! the switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
 //! then confirms the write. The reply waits for both memos.
 
+mod batching;
 mod inbound;
 mod marks;
 mod outbound;

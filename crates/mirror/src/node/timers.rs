@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::state::{DiskHealth, Node};
 use crate::parts::Parts;
+use crate::session::Session;
 
 impl Node {
     /// When [`Self::poll`] must next be called, if no event comes first.
@@ -43,7 +44,7 @@ impl Node {
     }
 
     /// One that has passed is overdue.
-    fn duties(&self) -> [Option<Duration>; 5] {
+    fn duties(&self) -> [Option<Duration>; 6] {
         let (Parts { versions, out, .. }, timers) = (&self.parts, &self.timers);
         // What waits for the map is overdue, and the store says when to try it again.
         let session = self.phase.session().filter(|_| !versions.map().is_loading());
@@ -51,6 +52,7 @@ impl Node {
             out.link.map(|_| timers.next_heartbeat),
             out.link.map(|_| timers.last_heard + self.periods().silence()),
             versions.store().deadline(),
+            self.phase.session().and_then(Session::feeds_deadline),
             session.and_then(|it| it.deadline(&self.parts)),
             session.filter(|it| it.is_level(versions)).and(self.scrub.deadline(versions, out)),
         ]
