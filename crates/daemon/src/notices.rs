@@ -78,6 +78,7 @@ pub(super) fn describe(notice: &Notice) -> String {
                 .into()
         }
         Notice::Sending { blocks: count } => format!("resync: {} to send", blocks(*count)),
+        Notice::TookLead => "only this node's clients write, so it orders the writes from now on".into(),
         Notice::Mirroring => "mirroring".into(),
         Notice::ServingThroughPeer => {
             "WARNING: serving through the other node; writes are on its disk only".into()

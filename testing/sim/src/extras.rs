@@ -29,6 +29,8 @@ pub enum Extra {
     Stretches,
     /// Both nodes have `trailing_memo` on.
     TrailingMemo,
+    /// A follower asks for the lead after a write or two.
+    Leads,
     /// With `--service`: faults that chance seldom combines, and a node must sell before all are mended.
     Combined,
 }

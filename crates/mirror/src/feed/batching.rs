@@ -2,7 +2,7 @@
 //!
 //! A write that arrives while the leader's disk is busy waits for the next commit anyway. It then crosses
 //! the link with the rest of that commit, and with the news of the one before. So the follower is woken once,
-//! and its commits and saves fall in step with the leader's, where they would wait for each other.
+//! and each node makes fewer calls to its socket.
 //!
 //! Whatever is held goes as soon as anything else does. journal/batches.md has the figures.
 
@@ -21,7 +21,7 @@ const MOST_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Batching {
-    /// While the feed's queue has only writes of a level pair: the first one's commit, and their blocks.
+    /// While the feed's queue has only the leader's own writes to a level pair: the first one's commit, and their blocks.
     writes: Option<(Ticket, usize)>,
     /// What the leader can confirm, and has not.
     noted: Option<FeedPlace>,
@@ -44,21 +44,27 @@ impl Batching {
         self.writes = None;
     }
 
+    /// Nothing is held on the way back to a client that has already waited for the link.
     pub(super) fn follower_wrote(&mut self, place: FeedPlace) {
-        self.awaited = Some(place);
+        (self.writes, self.awaited) = (None, Some(place));
     }
 
     fn may_hold(&self, out: &Out) -> bool {
         out.sent_bytes == self.sent_bytes && self.deadline().is_none_or(|at| out.now < at)
     }
 
-    /// Whether the queue stays for a later turn.
-    pub(super) fn holds_writes(&mut self, versions: &Versions, out: &Out) -> bool {
+    /// Whether the queue stays for a later turn. `sends_anyway`: another message follows in this one.
+    pub(super) fn holds_writes(
+        &mut self,
+        versions: &Versions,
+        out: &Out,
+        sends_anyway: bool,
+    ) -> bool {
         let store = versions.store();
         let waits = |&(commit, blocks): &(Ticket, usize)| {
             commit > store.closed() && store.batch_waits_for_disk() && blocks < MOST_BLOCKS
         };
-        self.writes = self.writes.filter(waits).filter(|_| self.may_hold(out));
+        self.writes = self.writes.filter(waits).filter(|_| !sends_anyway && self.may_hold(out));
         self.writes.is_some()
     }
 

@@ -86,6 +86,7 @@ impl Position {
             _ if holdups.is_probing_memo => Awaited::Memo,
             _ if holdups.is_switching => Awaited::Decision,
             Link::Session(Role::AwaitsFeed | Role::OpensFeed) => Awaited::Feed,
+            Link::Session(Role::ChangesLead) => Awaited::Peer,
             Link::Session(Role::Guest { .. }) => return Ok(Route::Forward { is_guest: true }),
             Link::Session(Role::Fetches | Role::Follows) => {
                 return Ok(Route::Forward { is_guest: false });

@@ -18,6 +18,8 @@ pub(super) enum Chore {
     Disk,
     Meeting,
     Openings,
+    /// Those that came while the lead was changing.
+    PutOffCommands,
     Emptying,
     Promotion,
     Import,
@@ -36,6 +38,8 @@ pub(super) const BEFORE_WRITES: &[Chore] = &[
     Chore::Session(SessionChore::Marks),
     Chore::Session(SessionChore::Switch),
     Chore::Session(SessionChore::Decision),
+    Chore::PutOffCommands,
+    Chore::Session(SessionChore::Lead),
     Chore::Emptying,
     Chore::Promotion,
     Chore::Import,
@@ -135,13 +139,14 @@ impl Node {
             Chore::Disk => self.has_disk_to_check(),
             Chore::Meeting => matches!(self.phase, Phase::Meeting(_)),
             Chore::Openings => self.tending.hold_rests_at != Some(self.parts.hold.revision()),
+            Chore::PutOffCommands => !self.memory.put_off.is_empty(),
             Chore::Emptying => session?.readable.has_question(),
             Chore::Promotion => self.memory.promotion.is_some(),
             Chore::Import => {
                 !self.memory.import_steps.is_empty()
                     || self.memory.advancing.has_work(versions, out)
             }
-            Chore::Session(chore) => return session?.chore_due(chore, versions),
+            Chore::Session(chore) => return session?.chore_due(chore, &self.parts),
             Chore::Scrub => return self.scrub.deadline(versions, out),
             Chore::Instants => {
                 self.instants.has_work() || session.is_some_and(|it| it.snapshots.has_answered())
@@ -162,6 +167,7 @@ impl Node {
             Chore::Disk => self.check_disk(),
             Chore::Meeting => self.go_on_meeting().unwrap_or_else(|cause| self.lose_link(cause)),
             Chore::Openings => self.serve_openings(),
+            Chore::PutOffCommands => self.obey_put_off(),
             Chore::Emptying => self.empty_once_peer_has_read(),
             Chore::Promotion => self.go_on_promoting(),
             Chore::Import => self.go_on_importing(),
@@ -172,6 +178,7 @@ impl Node {
                     self.scrub.poll(versions, out, reader, is_busy);
                 }
             }
+            Chore::Instants if session.is_some_and(|it| it.is_changing_lead()) => {}
             Chore::Instants => self.serve_instants(),
             Chore::Commands => self.finish_commands(),
             Chore::Spares => {

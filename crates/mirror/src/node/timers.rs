@@ -27,6 +27,7 @@ impl Node {
             || reader.has_finished()
             || versions.log().has_commits_to_name()
             || has_just_failed
+            || !(self.memory.put_off.is_empty() || self.is_changing_lead())
     }
 
     /// One that has passed calls for nothing more.

@@ -20,6 +20,7 @@ pub(crate) enum SessionChore {
     Switch,
     Decision,
     ListBases,
+    Lead,
     ListCopies,
     ListSnapshots,
     FetchCopies,
@@ -33,7 +34,8 @@ pub(crate) enum SessionChore {
 
 impl Session {
     /// Until then, [`Self::do_chore`] would do nothing.
-    pub(crate) fn chore_due(&self, chore: SessionChore, versions: &Versions) -> Option<Duration> {
+    pub(crate) fn chore_due(&self, chore: SessionChore, parts: &Parts) -> Option<Duration> {
+        let versions = &parts.versions;
         let is_under_way = match chore {
             SessionChore::TellOfCopies => self.copies.has_news(versions),
             SessionChore::Fetch => self.receiver.has_work(versions),
@@ -41,6 +43,7 @@ impl Session {
             SessionChore::Switch => self.nears_switch(),
             SessionChore::Decision => self.has_to_decide(),
             SessionChore::ListBases => self.bases.has_news(versions),
+            SessionChore::Lead => self.may_change_lead(parts),
             SessionChore::ListCopies => self.copies.has_news(versions),
             SessionChore::ListSnapshots => self.snapshots.has_news(versions),
             SessionChore::FetchCopies => {
@@ -70,6 +73,8 @@ impl Session {
             SessionChore::Switch => self.switch_if_due(parts)?,
             SessionChore::Decision => self.decide(parts)?,
             SessionChore::ListBases => self.bases.send_due(versions, out),
+            SessionChore::Lead => self.change_lead(parts),
+            SessionChore::FetchCopies if self.is_changing_lead() => {}
             SessionChore::ListCopies if has_disk && self.peer_has_disk() => {
                 self.copies.announce(versions);
                 self.copies.send_due(versions, out);

@@ -21,6 +21,10 @@ pub enum Leave {
 pub(crate) struct Leaving(Option<Leave>);
 
 impl Leaving {
+    pub(super) fn is_asked(&self) -> bool {
+        self.0.is_some()
+    }
+
     pub(super) fn is_refused(&self) -> bool {
         self.0 == Some(Leave::Refused)
     }

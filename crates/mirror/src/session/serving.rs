@@ -27,6 +27,8 @@ pub(crate) enum Role {
     /// It leads, and has written nothing alone. Nor does it begin to while the feed's marks cross.
     OpensFeed,
     Leads(Terms),
+    /// The volumes are level, and the lead is about to change.
+    ChangesLead,
     /// The peer takes no writes, or takes none yet.
     Alone,
 }
@@ -65,6 +67,7 @@ impl Session {
             _ if self.holds_clients(versions) => Role::AwaitsFeed,
             _ if self.is_guest() => Role::Guest { is_fed: self.is_fed() },
             _ if self.serves_through_peer() => Role::Fetches,
+            _ if self.lead.holds_writes() => Role::ChangesLead,
             _ if self.follows() => Role::Follows,
             Some(feed) if feed.is_mirroring() => Role::Leads(Terms {
                 yields: peer_has_room && (feed.is_level() || !wrote),

@@ -79,6 +79,10 @@ impl Snapshots {
         out.send(Lane::Control, SnapshotMessage::Take(command, Box::new(wish)));
     }
 
+    pub(super) fn has_asked(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
     /// If not, [`Self::take_answered`] would do nothing.
     pub(crate) fn has_answered(&self) -> bool {
         !self.taken.is_empty()

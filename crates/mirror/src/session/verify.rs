@@ -101,6 +101,11 @@ impl Verifier {
         self.ask(out, leads, blocks);
     }
 
+    /// One is running, or somebody on this node waits for one.
+    pub(super) fn is_wanted(&self) -> bool {
+        self.has_work() || !self.commands.is_empty() || self.has_run == Some(false)
+    }
+
     /// Whether a comparison has ended since the first call, which starts one.
     pub(super) fn has_run(&mut self, out: &mut Out, leads: bool) -> bool {
         if self.has_run.is_none() {

@@ -51,6 +51,10 @@ pub(crate) enum Ordered {
     Snapshot(Box<Taken>),
     #[serde(with = "tagged")]
     Open(Box<Open>),
+    /// From a level follower that has no write under way. It forwards none until it has the answer.
+    AskToLead,
+    /// The sender follows from here on.
+    YieldsLead,
 }
 
 /// Among the marks: from here on, the writes that the follower forwards come back to it.
@@ -118,4 +122,8 @@ pub(crate) enum FeedMessage {
     LeaderNoted(FeedPlace),
     /// From the follower, if some writes came before the start: its disk has that too.
     Started,
+    /// The other answer to [`Ordered::AskToLead`].
+    KeepsLead,
+    /// The answer to [`Ordered::YieldsLead`].
+    Leads,
 }

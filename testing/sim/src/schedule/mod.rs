@@ -346,6 +346,9 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
     }
     setup.config.trailing_memo |= has(Extra::TrailingMemo);
+    if has(Extra::Leads) {
+        (setup.config.lead_after_writes, setup.config.lead_after) = (1 + seed % 2, Duration::ZERO);
+    }
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))

@@ -93,6 +93,8 @@ reserve_blocks,
     config.last_disk_timeout,
     config.auto_merge,
     config.trailing_memo,
+    config.lead_after_writes,
+    config.lead_after,
     config.resync_batch_blocks,
     config.scrub_bytes_per_second,
 

@@ -141,6 +141,19 @@ impl Writes {
         dates.any(|sent_after| sent_after < time && !self.dating.late.is_late(sent_after))
     }
 
+    /// This node has led a level pair up to that place, and follows from there on.
+    pub(crate) fn follow_from(&mut self, place: Option<FeedPlace>) {
+        self.dating.seen = place;
+    }
+
+    /// The other way round. `has_only_followed`: since the meeting.
+    pub(crate) fn lead(&mut self, has_only_followed: bool) {
+        self.dating.seen = None;
+        if has_only_followed {
+            self.dating.late.contest_nothing();
+        }
+    }
+
     /// On a follower: the leader writes alone no more.
     pub(crate) fn has_seen_feed(&self) -> bool {
         self.dating.seen.is_some()

@@ -68,6 +68,11 @@ impl Late {
         (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), FeedPlace::START);
     }
 
+    /// This node comes to lead, and has written nothing alone.
+    pub(super) fn contest_nothing(&mut self) {
+        self.contested = Some((BlockSet::new(), Duration::ZERO));
+    }
+
     pub(super) fn end(&mut self) {
         self.contested = None;
     }
