@@ -16,7 +16,7 @@ Choosing where a write goes could end the link in five ways, so nothing could as
 | 2 | Make the route a value | Done |
 | 3 | Split the turn: the write path runs in each, and all else on an event or a timer | Done, but for [what is left](#what-is-left-of-the-turn) |
 | 4 | One rule for leaving a slow peer | [Not done](leaving.md#one-debt) |
-| 5 | Put the dating of late writes behind one call | To do |
+| 5 | Put the dating of late writes behind one call | Done |
 | 6 | Split the daemon's event loop | Done |
 | 7 | Split the rest of `Versions`, a part at a time, before a feature touches it | To do |
 
@@ -36,7 +36,7 @@ All 300 traces of `scripts/traces 25` are the same.
 
 ## The turn
 
-`Node::pump` (`node/path.rs`) is the write path. Seventeen chores are in `node/tend.rs` and `session/chores.rs`. Each runs in a turn with an event
+`Node::pump` (`node/pump.rs`) has the order of a turn. The chores are in `node/tend.rs` and `session/chores.rs`. Each runs in a turn with an event
 or a message that is not the path's, and otherwise only when its row in a table says so. The row is the negation of the chore's own first conditions,
 and stands beside them. Nothing was timed.
 
@@ -56,13 +56,27 @@ The planted bugs `snapshots-tended-late` and `answer-tended-late` each failed si
 `Store::start_sync` was thought never to have work. It starts no sync, but it does hand over what completions have called for, such as a checkpoint's next step.
 So it stays, as `follow_completions`.
 
+### The path as a type
+
+`Path` (`path.rs`) has the six steps of a write. It borrows the writes, the versions, the reader, the hold, the pacing and the feeds, and cannot reach the phase,
+the timers, the leases or a session's chores. Whether a write may go anywhere reaches it as a `Route`. It is made anew for each step, since a chore between two steps may end the session.
+
+The disk's check, the meeting, openings, the receiver of a resync, the marks, the switch and decisions then became chores too, each at its old place in the order.
+`goes_on` became one timer for each kind of work (`Resumed`), so a skipped chore that asks for a turn is seen even if another has asked already. All 180 traces of `scripts/traces 15` stayed the same.
+
+The disk's row has one constant: a commit or a save that has taken under 1 ms is no stall by any limit. The row for openings is the hold's revision, since to look is as dear as to do the work.
+
 ### What is left of the turn
 
-- `goes_on` is still a flag, set in about 35 places. It now only asks for another turn, in `node/timers.rs`, and decides nothing about what runs.
-- The table wakes nobody. A chore that needs a turn of its own is named in `node/timers.rs` too, or waits for the next heartbeat.
-- The meeting, the receiver of a resync, the switch and decisions are still polled by `Session::take_in`, and the retry of holes by `note_standing`.
-  So are `check_disk`, openings and patience. The pulse is built in each turn, to see whether it has news.
-- The path is one function and not yet one type: it can reach all of `Node`.
+- The pulse is still built in each turn, to see whether it has news. It has twenty fields, which the path itself changes, so its row would be the pulse again. It takes 0.6% of the leader's loop.
+- So are both judges of a slow peer, with 1.3%, and the check of stale caches, with 1.2%, which must come before each turn's writes.
+- The table of chores wakes nobody. One that needs a turn of its own sets a timer, or waits for the next heartbeat.
+- `Path` still reaches all of `Versions`, and not only the log.
+
+## The dating of late writes
+
+G38 stays, and so do its 1,100 lines. They are now `writes/dating/`, whose state no stage can reach. `Writes::vet` is the one call that decides: it gives a write back, or has refused or parked it.
+The stages only tell `Dating` of each write that gets a place, and of a session's beginning and end.
 
 ## The event loop
 

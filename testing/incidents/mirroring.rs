@@ -173,3 +173,19 @@ fn verify_goes_on_after_a_cut_and_counts_each_block_once() {
     };
     assert!(verify.stdout.contains("Compared 4000 blocks"), "{}{}", verify.stdout, verify.stderr);
 }
+
+#[test]
+fn the_only_writer_takes_the_lead_under_load_and_loses_no_write() {
+    let pair = depot().config(NEVER_GIVE_UP).start();
+    let mut record = Record::default();
+    for writer in [&pair.b, &pair.a] {
+        let load = Load::start(writer, &record, 0..4000);
+        writer.wait_until("it leads", Duration::from_secs(60), |_| {
+            writer.log().contains("it orders the writes from now on")
+        });
+        load.assert_advancing();
+        load.finish(&mut record);
+        pair.assert_level(&record);
+    }
+    assert_eq!(pair.nodes().map(|node| node.count("separations_total")), [0, 0]);
+}

@@ -20,7 +20,7 @@ const MOST_PASSED: usize = 128;
 
 impl Writes {
     pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
-        let applied = self.applied.iter().flat_map(|it| &it.write);
+        let applied = self.applied.iter().filter_map(|it| it.write.as_deref());
         let under_way = self.queue.iter().chain(self.forwarded.values()).chain(applied);
         let pieces = self.company.pieces_for(out.now, &span, under_way.map(|it| &it.span));
         self.admit(versions, out, Write { pieces, ..Write::new(origin, span, out.now) });
