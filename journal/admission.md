@@ -16,6 +16,26 @@ The two kinds cost different things, and so have different limits.
 
 Nothing waits unless a short write has been made in the last 100 ms.
 
+## The figures
+
+They are the median (worst) of three runs of 1 s of [`sockets.py`](../experiments/hops), on an idle 32-core AMD EPYC virtual machine, with both nodes on one disk. A commit alone took 1,012 (1,090) µs. The target is three times that.
+
+| Beside | `TVX` | | Commit's p50, µs | The other's rate |
+|---|---|---|---|---|
+| 512 reads | `A0,Q0` | Before | 11,993 (14,090) | 119,000 a second |
+| | `R256` | 16 reads in a turn | 3,555 (4,817) | 104,000 |
+| | `R128` | **8** | 2,277 (2,736) | 85,000 |
+| | `R64` | 4 | 2,056 (2,146) | 52,000 |
+| 8 x 1 MiB | `A0,Q0` | Before | 10,682 (11,207) | 624 MiB/s |
+| | `Q0` | Only the window, of two writes or more | 4,489 (5,079) | 411 |
+| | `A0` | Only the pieces | 4,948 (5,276) | 417 |
+| | | **Both** | 2,343 (2,376) | 285 |
+| | `W1024` | Both, with four pieces or more | 3,490 (3,817) | 344 |
+| 2 x 32 MiB | `A0,Q0` | Before | 2,277 (2,408) | 188 |
+| | | **Now** | 2,277 (2,474) | 188 |
+
+So a stream of commits costs a reader 30% of its rate, and a bulk writer half. A real link of 1 Gbit/s was not timed; a test of `admission.rs` has a model of one.
+
 ## A wrong guess
 
 I expected the window alone to do. With one write of 1 MiB at a time, the commit's median stayed at 2.1 ms and the long writes' rate halved: both were answered in one batch, so each commit came just behind the next long write. With pieces it was 0.8 ms. Those were single runs in memory, on a busy machine.

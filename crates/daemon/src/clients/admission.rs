@@ -18,7 +18,7 @@ use twinvol_nbd::Command;
 
 /// A read costs as much as so many more bytes of it would.
 const READ_OVERHEAD_BYTES: usize = 12 << 10;
-const READ_BYTES_PER_TURN: usize = 256 << 10;
+const READ_BYTES_PER_TURN: usize = 128 << 10;
 /// With two at a time, the node sees that they queue, and makes them in pieces.
 const WINDOW_BYTES: Range<usize> = 2 * WRITE_PIECE_BYTES..64 << 20;
 const SLOWDOWN: u32 = 3;
@@ -257,10 +257,10 @@ mod tests {
         }
         let mut taken = Vec::new();
         it.take_reads(millis(0), &mut taken);
-        assert_eq!((taken.len(), it.deadline()), (16, Duration::ZERO));
+        assert_eq!((taken.len(), it.deadline()), (8, Duration::ZERO));
         it.take_reads(millis(0), &mut taken);
-        assert_eq!((taken[16], taken.len()), (2, 32));
-        assert_eq!(it.take_all_of(1).count(), 513 - 32);
+        assert_eq!((taken[8], taken.len()), (2, 16));
+        assert_eq!(it.take_all_of(1).count(), 513 - 16);
         assert_eq!(it.deadline(), Duration::MAX);
     }
 
