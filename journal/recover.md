@@ -27,8 +27,18 @@ A table in which each row refers to the one before could take a pass for each ro
 
 Equal changes on both sides are conflicts too. Two tills that each turn a count of 5 into 6 have sold two tickets.
 
+## Size
+
+One table of ten million rows, with 205,000 changes, through real nodes. These are single runs of an unoptimised build on a busy machine, so they give only the order.
+
+| | Time | Largest of its processes, without the overlays |
+|---|---|---|
+| PostgreSQL | 35 s | 100 MiB |
+| SQLite | 104 s, of which 60 are `quick_check` | 49 MiB |
+
 ## Wrong guesses
 
+- Run just after two sides had met, `recover` was refused in half of the drill's rounds, since the replica was not whole yet. It now waits.
 - A test expected a committed update, and the list rightly lacked it. With `synchronous = FULL`, SQLite does not sync the removal of its journal, so the volume still had it, and recovery rolled back.
   The list has what would survive a power loss.
 - `quick_check` was expected to report damage as a row. For a bad root page it fails, which at first counted only as a gap.

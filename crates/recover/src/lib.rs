@@ -43,6 +43,7 @@ use self::engine::Engine;
 use self::lines::Sorter;
 use self::plan::Plan;
 pub use self::progress::Progress;
+pub use self::sandbox::Isolation;
 use self::schema::Catalogue;
 pub use self::scratch::Scratch;
 
@@ -73,6 +74,7 @@ pub struct Request<'a> {
     pub database: &'a Database,
     pub versions: Versions<'a>,
     pub origin: Origin,
+    pub isolation: Isolation,
     pub scratch: &'a Scratch,
     pub progress: &'a Progress,
 }
@@ -81,11 +83,12 @@ const NAMES: [&str; 3] = ["the base", "the loser's version", "the winner's versi
 
 /// Fills the folder, and returns its record and its summary. After an error the folder is empty.
 pub fn recover(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
-    let Request { database, versions, origin, scratch, progress } = request;
+    let Request { database, versions, origin, isolation, scratch, progress } = request;
     let path = database.path().display();
-    progress.begin("Letting the database recover", None);
+    progress.begin("Recovering and checking the database", None);
     let roots = [versions.base, Some(versions.loser), Some(versions.winner)];
-    let opened = side_by_side(|at| roots[at].map_or(Ok(None), |it| engine::open(database, it)))?;
+    let opened =
+        side_by_side(|at| roots[at].map_or(Ok(None), |it| engine::open(database, it, isolation)))?;
     let (engine, loser) = opened[1].as_ref().with_context(|| {
         format!("the loser's version has no {path}; give the path from the top of the volume")
     })?;

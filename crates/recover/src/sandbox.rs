@@ -15,6 +15,13 @@ use anyhow::{Context, Result, bail, ensure};
 const NOBODY: u32 = 65534;
 const COMPLAINT_BYTES: u64 = 4096;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Isolation {
+    Full,
+    /// Only for files that the caller has made itself. It also works in a container that may make no namespace.
+    UserOnly,
+}
+
 /// The user and the group to become. A caller that is not root has no privileges to give up.
 pub(crate) fn user() -> Option<u32> {
     rustix::process::geteuid().is_root().then_some(NOBODY)
@@ -64,15 +71,17 @@ pub(crate) fn hand_over(path: &Path) -> Result<Option<fs::Metadata>> {
     Ok(Some(found))
 }
 
-fn command(program: &Path) -> Result<Command> {
+fn command(isolation: Isolation, program: &Path) -> Result<Command> {
     let tool = |name| {
         find_program(name, &["/usr/bin".into()])
             .with_context(|| format!("there is no {name}; install util-linux"))
     };
     let Some(user) = user() else { return Ok(Command::new(program)) };
     let mut command = Command::new(tool("setpriv")?);
-    command.arg("--pdeathsig=KILL").arg(tool("unshare")?);
-    command.args(["--net", "--ipc", "--pid", "--fork", "--kill-child"]).arg(tool("setpriv")?);
+    if isolation == Isolation::Full {
+        command.arg("--pdeathsig=KILL").arg(tool("unshare")?);
+        command.args(["--net", "--ipc", "--pid", "--fork", "--kill-child"]).arg(tool("setpriv")?);
+    }
     command.args([format!("--reuid={user}"), format!("--regid={user}")]);
     command.args(["--clear-groups", "--no-new-privs", "--pdeathsig=KILL"]).arg(program);
     Ok(command)
@@ -80,6 +89,7 @@ fn command(program: &Path) -> Result<Command> {
 
 /// Gives it a script, and passes on each line that it prints. If it fails, the error has its last words.
 pub(crate) fn run(
+    isolation: Isolation,
     program: &Path,
     arguments: &[&OsStr],
     script: &str,
@@ -88,7 +98,7 @@ pub(crate) fn run(
     let (mut input, complaints) = (tempfile::tempfile()?, tempfile::tempfile()?);
     input.write_all(script.as_bytes())?;
     input.rewind()?;
-    let mut command = command(program)?;
+    let mut command = command(isolation, program)?;
     command.args(arguments).env_clear().env("LC_ALL", "C").env("HOME", "/").current_dir("/");
     command.stdin(input).stdout(Stdio::piped()).stderr(complaints.try_clone()?);
     let mut child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
@@ -126,7 +136,7 @@ mod tests {
     fn a_program_is_nobody_and_has_no_network() {
         let mut lines = Vec::new();
         let script = "id -u; id -G; grep NoNewPrivs /proc/self/status; readlink /proc/self/ns/net";
-        run(Path::new("/bin/sh"), &[], script, &mut |line| {
+        run(Isolation::Full, Path::new("/bin/sh"), &[], script, &mut |line| {
             lines.push(String::from_utf8(line.to_vec())?);
             Ok(())
         })

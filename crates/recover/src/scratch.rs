@@ -21,10 +21,10 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// In `$TMPDIR` or `/var/tmp`, since `/tmp` may be memory.
+    /// In `$TMPDIR` or `/var/tmp`, since `/tmp` may be memory. A `$TMPDIR` that is closed to the sandbox is passed over.
     pub fn new() -> Result<Scratch> {
-        let parent = std::env::var_os("TMPDIR").filter(|it| !it.is_empty());
-        let parent = PathBuf::from(parent.unwrap_or("/var/tmp".into()));
+        let parent = std::env::var_os("TMPDIR").filter(|it| !it.is_empty()).map(PathBuf::from);
+        let parent = parent.filter(|it| !is_closed(it)).unwrap_or("/var/tmp".into());
         let make = || {
             let mut builder = tempfile::Builder::new();
             builder.prefix("twinvol-recover-").permissions(fs::Permissions::from_mode(0o700));
@@ -56,8 +56,14 @@ impl Scratch {
     }
 }
 
+fn is_closed(folder: &Path) -> bool {
+    let is_private = |it: &Path| it.metadata().is_ok_and(|it| it.permissions().mode() & 1 == 0);
+    sandbox::user().is_some()
+        && folder.canonicalize().is_ok_and(|it| it.ancestors().any(is_private))
+}
+
 pub(crate) const ADVICE: &str =
-    "cannot write a temporary file; set TMPDIR to a folder with more room";
+    "cannot write a temporary file; set TMPDIR to a folder with more room, which others may enter";
 
 impl Drop for Scratch {
     fn drop(&mut self) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinvol_recover::case::{Case, Folder, Origin};
-use twinvol_recover::{Database, Progress, Request, Scratch, Versions, recover};
+use twinvol_recover::{Database, Isolation, Progress, Request, Scratch, Versions, recover};
 
 const NOBODY: u32 = 65534;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -122,6 +122,7 @@ impl Split {
             database: &self.database,
             versions: Versions { base: has_base.then_some(&base), loser: &loser, winner: &winner },
             origin: Origin::default(),
+            isolation: Isolation::Full,
             scratch: &Scratch::new().unwrap(),
             progress: &Progress::default(),
         };

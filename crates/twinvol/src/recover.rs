@@ -15,7 +15,7 @@ use twinvol_admin::report::Report;
 use twinvol_host::directory::Directory;
 use twinvol_mirror::{Freshness, Refusal, State};
 use twinvol_recover::case::{Folder, Origin};
-use twinvol_recover::{Database, Progress, Request, Scratch, Versions};
+use twinvol_recover::{Database, Isolation, Progress, Request, Scratch, Versions};
 
 use crate::args::Node;
 use crate::mount::overlay::Overlay;
@@ -76,8 +76,14 @@ pub(super) fn recover(args: &Recover) -> Result<()> {
     let base = base.map(|id| mount("base", Subject::Copy(id))).transpose()?;
     let versions = Versions { base: base.as_deref(), loser: &loser, winner: &winner };
     let (case, summary) = showing_progress(|progress| {
-        let request =
-            Request { database: &database, versions, origin, scratch: &scratch, progress };
+        let request = Request {
+            database: &database,
+            versions,
+            origin,
+            isolation: Isolation::Full,
+            scratch: &scratch,
+            progress,
+        };
         twinvol_recover::recover(request, folder)
     })?;
 

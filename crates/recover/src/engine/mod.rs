@@ -9,7 +9,7 @@ use anyhow::Result;
 
 use crate::schema::{Catalogue, Column, Table};
 use crate::value::Value;
-use crate::{Database, sandbox};
+use crate::{Database, Isolation, sandbox};
 
 /// The rows of one table. Where this version lacks a column, it gives a null.
 pub(crate) struct Selection<'a> {
@@ -53,16 +53,18 @@ pub(crate) trait Engine: Send + Sync {
 pub(crate) fn open(
     database: &Database,
     root: &Path,
+    isolation: Isolation,
 ) -> Result<Option<(Box<dyn Engine>, Catalogue)>> {
     let Some(path) = sandbox::enter(root, database.path())? else { return Ok(None) };
     let shown = database.path().display().to_string();
     Ok(Some(match database {
         Database::Sqlite(_) => {
-            let (engine, catalogue) = sqlite::Sqlite::open(path, &shown)?;
+            let (engine, catalogue) = sqlite::Sqlite::open(isolation, path, &shown)?;
             (Box::new(engine), catalogue)
         }
         Database::Postgres(_, only) => {
-            let (engine, catalogue) = postgres::Postgres::open(path, &shown, only.as_deref())?;
+            let (engine, catalogue) =
+                postgres::Postgres::open(isolation, path, &shown, only.as_deref())?;
             (Box::new(engine), catalogue)
         }
     }))

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted};
-use crate::sandbox;
+use crate::sandbox::{self, Isolation};
 use crate::schema::{Catalogue, Column, Name, Table};
 use crate::value::{Value, printable};
 
@@ -47,6 +47,7 @@ const SETTINGS: [&str; 14] = [
 const PROMPT: &[u8] = b"backend> ";
 
 pub(super) struct Postgres {
+    isolation: Isolation,
     program: PathBuf,
     folder: PathBuf,
     /// Each database, with the encoding in which it is read.
@@ -57,15 +58,17 @@ type Fields = [Option<Vec<u8>>];
 
 impl Postgres {
     pub(super) fn open(
+        isolation: Isolation,
         folder: PathBuf,
         shown: &str,
         only: Option<&str>,
     ) -> Result<(Postgres, Catalogue)> {
-        let program = find_program(&folder, shown)?;
+        let program = find_program(isolation, &folder, shown)?;
         prepare(&folder)?;
-        let mut postgres = Postgres { program, folder, databases: BTreeMap::new() };
+        let mut postgres = Postgres { isolation, program, folder, databases: BTreeMap::new() };
         postgres.databases =
             postgres.find_databases(only).with_context(|| format!("{shown} will not recover"))?;
+        ensure!(!postgres.databases.is_empty(), "{shown} has no database of that name");
         let mut catalogue = Catalogue::default();
         for database in postgres.databases.keys() {
             for (kind, text) in postgres.ask(database, TABLES)? {
@@ -123,7 +126,7 @@ impl Postgres {
         let script =
             format!("SET client_encoding = '{encoding}';\n\n{}", String::from_iter(copies));
         let mut has_begun = false;
-        sandbox::run(&self.program, &arguments, &script, &mut |mut line| {
+        sandbox::run(self.isolation, &self.program, &arguments, &script, &mut |mut line| {
             while let Some(rest) = line.strip_prefix(PROMPT) {
                 (line, has_begun) = (rest, true);
             }
@@ -184,7 +187,7 @@ impl Postgres {
     }
 }
 
-fn find_program(folder: &Path, shown: &str) -> Result<PathBuf> {
+fn find_program(isolation: Isolation, folder: &Path, shown: &str) -> Result<PathBuf> {
     let file = folder.join("PG_VERSION");
     let is_cluster = file.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() < 16);
     ensure!(is_cluster, "{shown} has no PG_VERSION, so it is not PostgreSQL's data directory");
@@ -195,7 +198,7 @@ fn find_program(folder: &Path, shown: &str) -> Result<PathBuf> {
         [format!("/usr/lib/postgresql/{version}/bin"), format!("/usr/pgsql-{version}/bin")];
     let is_of_version = |program: &PathBuf| {
         let mut said = String::new();
-        let asked = sandbox::run(program, &["--version".as_ref()], "", &mut |line| {
+        let asked = sandbox::run(isolation, program, &["--version".as_ref()], "", &mut |line| {
             said = String::from_utf8_lossy(line).into_owned();
             Ok(())
         });
@@ -362,6 +365,7 @@ impl Engine for Postgres {
             ("client_encoding", "UTF8"),
             ("session_replication_role", "replica"),
             ("lock_timeout", "10s"),
+            ("synchronous_commit", "on"),
         ];
         for (name, value) in own.into_iter().chain(FORMATS) {
             sql += &format!("SET LOCAL {name} = '{value}';\n");

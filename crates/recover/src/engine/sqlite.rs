@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted};
-use crate::sandbox;
+use crate::sandbox::{self, Isolation};
 use crate::schema::{Catalogue, Column, Name, Table};
 use crate::value::{Value, printable};
 
@@ -19,13 +19,18 @@ enum Encoding {
 }
 
 pub(super) struct Sqlite {
+    isolation: Isolation,
     program: PathBuf,
     file: PathBuf,
     encoding: Encoding,
 }
 
 impl Sqlite {
-    pub(super) fn open(file: PathBuf, shown: &str) -> Result<(Sqlite, Catalogue)> {
+    pub(super) fn open(
+        isolation: Isolation,
+        file: PathBuf,
+        shown: &str,
+    ) -> Result<(Sqlite, Catalogue)> {
         ensure!(file.is_file(), "{shown} is not a file; for PostgreSQL's folder, say --postgres");
         let program = sandbox::find_program("sqlite3", &[]);
         let program = program.context("there is no sqlite3; install it")?;
@@ -35,7 +40,7 @@ impl Sqlite {
             let is_link = sandbox::hand_over(beside.as_ref())?.is_some_and(|it| it.is_symlink());
             ensure!(!is_link, "{shown}{ending} is a symbolic link, so its sales cannot be read");
         }
-        let mut sqlite = Sqlite { program, file, encoding: Encoding::Utf8 };
+        let mut sqlite = Sqlite { isolation, program, file, encoding: Encoding::Utf8 };
         let found = sqlite.ask(&format!("PRAGMA encoding;\n{TABLES}"));
         let found = found.with_context(|| format!("{shown} will not recover"))?;
         let (encoding, tables) = found.split_first().context("sqlite3 printed nothing")?;
@@ -59,7 +64,7 @@ impl Sqlite {
     fn run(&self, script: &str, each_line: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
         let flags = ["-batch", "-bail", "-safe", "-init", "/dev/null", "-tabs"].map(AsRef::as_ref);
         let arguments = [&flags[..], &[self.file.as_os_str()]].concat();
-        sandbox::run(&self.program, &arguments, script, each_line)
+        sandbox::run(self.isolation, &self.program, &arguments, script, each_line)
     }
 
     fn ask(&self, script: &str) -> Result<Vec<String>> {
@@ -179,7 +184,7 @@ impl Engine for Sqlite {
     fn begin(&self, scope: &Scope<'_>) -> String {
         format!(
             ".bail on\n.timeout 10000\n.once /dev/null\n.dbconfig enable_trigger off\n\
-             PRAGMA foreign_keys = off;\nBEGIN IMMEDIATE;\nCREATE TEMP TABLE {GUARD};\n\
+             PRAGMA foreign_keys = off;\nPRAGMA synchronous = EXTRA;\nBEGIN IMMEDIATE;\nCREATE TEMP TABLE {GUARD};\n\
              CREATE TEMP TABLE twinvol_dangling AS SELECT {} AS before;\n",
             dangling(scope)
         )

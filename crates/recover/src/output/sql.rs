@@ -107,7 +107,9 @@ fn note_numbers(
     row: &Row,
 ) {
     for at in (0..row.len()).filter(|&at| table.columns[at].sequence.is_some()) {
-        if let Some(value) = row[at].plain_number().and_then(|it| it.parse::<i64>().ok()) {
+        if let Some(value) =
+            str::from_utf8(row[at].bytes()).ok().and_then(|it| it.parse::<i64>().ok())
+        {
             highest.entry((number, at)).and_modify(|top| *top = value.max(*top)).or_insert(value);
         }
     }

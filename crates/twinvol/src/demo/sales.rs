@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use twinvol_nbd_client::{Client, Uri};
 use twinvol_recover::case::{Folder, Origin};
-use twinvol_recover::{Database, Progress, Request, Scratch, Versions};
+use twinvol_recover::{Database, Isolation, Progress, Request, Scratch, Versions};
 
 use super::depot::PATIENCE;
 
@@ -56,6 +56,7 @@ pub(super) fn recover(versions: [&Uri; 3], origin: Origin, case: &Path) -> Resul
         database: &Database::Sqlite(FILE.into()),
         versions: Versions { base: Some(&base), loser: &loser, winner: &winner },
         origin,
+        isolation: Isolation::UserOnly,
         scratch: &scratch,
         progress: &Progress::default(),
     };

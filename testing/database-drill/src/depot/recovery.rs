@@ -49,6 +49,8 @@ pub(crate) fn play(depot: &mut Depot, winner: Side) -> Result<()> {
     }
     depot.power_loss(&[loser])?;
     depot.revive(loser)?;
+    // While the winner sells, a slow machine can leave the other node behind, where `recover` is refused.
+    depot.go_idle(winner)?;
     depot.heal();
     Side::BOTH.into_iter().try_for_each(|side| depot.await_state(side, "diverged").map(drop))?;
     let sold = &*depot.ledger.lock().volume(loser) - &sold_before;
@@ -77,7 +79,6 @@ pub(crate) fn play(depot: &mut Depot, winner: Side) -> Result<()> {
         depot.choose(winner)?;
     }
 
-    depot.go_idle(winner)?;
     let copy = depot.copies(winner)?.pop().context("there is no copy")?;
     for (at, (case, found)) in cases.iter().enumerate() {
         let contents =
