@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Seek, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt, chown, symlink};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -77,8 +77,7 @@ impl Split {
     }
 
     fn new(database: Database, [base, loser, winner]: [&str; 3]) -> Split {
-        let place = if Path::new("/dev/shm").is_dir() { "/dev/shm" } else { "/tmp" };
-        let split = Split { dir: tempfile::tempdir_in(place).unwrap(), database };
+        let split = Split { dir: tempfile::tempdir_in("/tmp").unwrap(), database };
         fs::set_permissions(split.dir.path(), fs::Permissions::from_mode(0o755)).unwrap();
         fs::create_dir(split.path("base")).unwrap();
         chown(split.path("base"), Some(NOBODY), None).unwrap();
