@@ -24,6 +24,8 @@ const KEPT_AT_EACH_END: usize = 16;
 pub(super) struct Tries {
     /// Those that are known to have been applied.
     write_numbers: Tip,
+    /// Those that the serving volume lacks. The other volume may serve again, unless it has switched by then.
+    aside: Tip,
     /// The last one's id, until the peer's receipts have been read.
     id: Option<u64>,
     /// Its write number, if this node has applied it.
@@ -67,8 +69,7 @@ impl Tries {
             && !self.all().any(|it| history.has(volume, it))
     }
 
-    /// A session begins. Only the tries count that are in the volume which serves from now on. Another
-    /// volume's may give way to that one's blocks, and yet stay in its history.
+    /// A session begins. Only the tries count that are in the volume which serves from now on.
     pub(super) fn settle(&mut self, versions: &Versions, met: &Met) {
         // No volume serves both nodes, and the one that has a try may yet come back.
         if let Verdict::Apart(_) | Verdict::Refuse(_) = met.verdict {
@@ -84,7 +85,13 @@ impl Tries {
         let last = receipt.or(self.write_number.take().filter(is_ours_alone));
         let serves =
             if let Verdict::Follow(_) = met.verdict { &met.peers_tip } else { versions.tip() };
-        self.write_numbers = self.write_numbers.write_numbers().chain(last).collect();
+        let all = Vec::from_iter(self.write_numbers.write_numbers().chain(last));
+        let (back, aside): (Vec<_>, Vec<_>) =
+            self.aside.write_numbers().chain(all.iter().copied()).partition(|&it| has(serves, it));
+        // In a merge they may give way, and yet stay in its history.
+        let kept = if let Verdict::Diverged(_) = met.verdict { 0 } else { KEPT_AT_EACH_END };
+        self.aside = aside.into_iter().take(kept).collect();
+        self.write_numbers = all.into_iter().chain(back).collect();
         self.carry_over(versions.history(), serves);
     }
 

@@ -292,3 +292,29 @@ fn a_write_whose_first_try_is_older_than_the_history_takes_effect_once() {
     pair.wait_for(interrupted).unwrap();
     assert_eq!(pair.read(A, 1), newer, "it took effect twice");
 }
+
+/// U120. In about half of the runs, B hears the verdict that it leads only together with the end of that link.
+#[test]
+fn a_first_try_on_a_disk_that_was_out_at_one_meeting_still_counts_at_the_next() {
+    for seed in 0..16 {
+        let mut pair =
+            filled_with(Setup { burst: millis(1), ..Setup::new(seed, Layout::dense(32)) });
+        let mut image = read(&mut pair, A);
+        pair.block_towards(B, true);
+        let interrupted = pair.start_write(B, 12..15);
+        pair.run_for(millis(30));
+        pair.break_disk(A);
+        pair.reset_link();
+        pair.block_towards(B, false);
+        pair.take_notices();
+        until_notice(&mut pair, A, |it| matches!(it, Notice::ServingThroughPeer));
+        pair.pause(B, true);
+        pair.run_for(millis(10));
+        assert!(pair.attach(A, false));
+        let newer = pair.start_write(A, 12..15);
+        pair.run_for(millis(5));
+        pair.pause(B, false);
+        image[3..6].fill(pair.wait_for(newer).unwrap()[0]);
+        ends_as(&mut pair, interrupted, &image);
+    }
+}
