@@ -65,6 +65,7 @@ In 0.3.0 the pool's test failed about one run in ten on a busy machine. A compar
 - **The pool was only the five or six chunks of 32 MiB in which a trial allocation had fitted.** Each thread begins its search at another chunk, so real allocations lie less tightly. Twice the event loop opened one more chunk, and once the largest request found no two free neighbours, which cost 8,195 faults.
   Faulting in seven chunks left 2 runs of 120 with one new page outside them, presumably in the allocator's own tables. Allocating in all seven as well ended that, and left 1 run of 240 in which a small block opened an eighth.
   So the pool has seven chunks and the first 2 MiB of the next, which is 226 MiB. Then none of 325 runs took a new page. That is a margin, and no proof: the allocator promises nothing about where a block goes.
+  In 0.4.0, 2 runs of about 280 failed again. A trace of the faults showed that the chunk with the least share lay amid the others, and that small blocks filled it to 8 MiB. So the pool now has all eight whole, which is 256 MiB.
 - **The kernel was moving a page** to compact memory, and a disk thread touched it. That counts as a fault, and takes no memory. [The test was changed](../changed-tests/0.4.0-ci.md).
 
 ## Attempts that failed

@@ -15,7 +15,7 @@ use nix::libc;
 
 use super::priority;
 
-/// So many blocks of so many KiB. The pool is the chunks that they lie in, and a spare one or two: 226 MiB.
+/// So many blocks of so many KiB. The pool is the chunks that they lie in, and a spare one or two: 256 MiB.
 /// The first is for the largest request.
 const POOL: [(usize, usize); 5] = [(1, 33 << 10), (48, 1 << 10), (64, 256), (256, 64), (4096, 4)];
 /// The map takes 12 MiB of the pool for so much data.
@@ -76,10 +76,9 @@ fn fill_pool() {
     /// The allocator takes its memory in such chunks, the lowest first, and each for one kind of size.
     const CHUNK_BYTES: usize = 32 << 20;
     /// Beside a large map, the small blocks fill gaps in hundreds.
-    const CHUNKS: usize = 7;
     /// Large blocks may fill the chunks of small ones, but not the reverse. So a small block now and
-    /// then opens one more chunk, although those have room.
-    const OF_THE_NEXT_BYTES: usize = 2 << 20;
+    /// then opens one more chunk, although those have room, and that may be any of these.
+    const CHUNKS: usize = 8;
     let mut shares = BTreeMap::<usize, usize>::new();
     let mut count = |block: &Vec<u8>| {
         for end in [0, block.capacity() - 1].map(|at| block.as_ptr().addr() + at) {
@@ -92,7 +91,7 @@ fn fill_pool() {
     // They fit into five or six. But each thread begins its search at another chunk, so real blocks lie
     // less tightly, or part the two that the largest needs. The spare chunks are allocated too, since
     // the allocator's own tables take a page at a chunk's first use.
-    while used <= CHUNKS {
+    while used < CHUNKS {
         let spare = Vec::with_capacity(1 << 20);
         used = count(&spare);
         held.push(spare);
@@ -102,9 +101,8 @@ fn fill_pool() {
     let mut chunks = Vec::from_iter(shares);
     chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
     on_own_thread(move || {
-        let parts = [CHUNK_BYTES; CHUNKS].into_iter().chain([OF_THE_NEXT_BYTES]);
-        for ((chunk, _), bytes) in chunks.into_iter().zip(parts) {
-            populate(chunk * CHUNK_BYTES, bytes, libc::MADV_POPULATE_WRITE);
+        for (chunk, _) in chunks.into_iter().take(CHUNKS) {
+            populate(chunk * CHUNK_BYTES, CHUNK_BYTES, libc::MADV_POPULATE_WRITE);
         }
         // Code that has yet to run needs memory too.
         for (start, end) in super::memory::mapped_files() {
