@@ -41,7 +41,7 @@ The first row is 0dda6f6b, and each other includes the one before, but for the l
 | The floor | 85 to 105 | 98 to 125 |
 
 **Bookkeeping for a batch.** A tip is a short sorted list with no allocation, in place of a tree. The watermark and the save are worked out once for a commit's writes. The clock is set once in a turn,
-and the queue that each turn searches no longer holds the writes themselves. It gains nothing that these runs can show. It is kept because it is no more code on the path.
+and the queue that each turn searches no longer holds the writes themselves. It gains nothing that these runs can show. It is kept since it spares allocations, and adds no mechanism.
 
 **One send for a commit** (`feed/batching.rs`). A write that waits for the leader's next commit anyway crosses the link with that commit. The leader's confirmation goes with the next send,
 so a batch takes three sends, where it took one for each write and four more. It takes a sixth off the CPU time, in every run. With a disk for each node, latency is within the noise.

@@ -32,3 +32,7 @@ A peer of release 0.3.0 does not know the question, and is never asked. The foll
 
 In the simulator, with a link of 4 ms, a write through either node comes to take under 3.5 crossings, from over 4. `--with leads` changes the lead after a write or two.
 The simulator's other schedules and incidents never change it, but for `--with shipped`, so that each test of a follower keeps one.
+
+Of 5,000 such schedules one failed, by the older [U120](bugs/U120-a-retry-lands-twice-after-another-verdict.md). Three planted bugs of the change are found.
+On real daemons it changed back and forth under load, and beside the real 0.3.0, on either side, the lead stayed and both volumes were equal. What it gains there was not timed.
+The benchmark's row for the follower now has the change in it, once that load has run for 2 s.

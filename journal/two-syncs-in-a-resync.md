@@ -56,3 +56,5 @@ Today E is T's commit. By 1 and C that must be named too, which is the fourth.
 | The same, and S takes *w* back from the replica | 2 | It is what a level pair does. S may have written alone meanwhile, so it needs a verdict between a volume and its own replica. Not designed |
 
 The planted bugs `replica-runs-ahead` and `replica-hears-before-the-memo` are the first two rows, and `confirmed-before-memo` includes the third.
+Random schedules find the first at seed 35, as a false report of a loss. They miss the second, and so did T151's own test, in which the memo has time to catch up.
+`a_replica_gets_no_write_that_a_start_of_its_source_may_drop` now finds it, as a needless copy. The third row was not tried by itself, and the argument above is only reasoned.
