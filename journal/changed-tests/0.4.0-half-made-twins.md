@@ -6,3 +6,6 @@
 The room that came free kept the disk from filling, so the test's own set-up failed.
 
 **What replaces it.** The same test, with every assertion and its seed unchanged.
+
+**A second change.** At first it waited whatever the backup held. With the short or the shipped patience, B has finished converting by the time of the backup, so its twins are whole and rightly stay,
+and the wait never ended. It now waits only if B starts in format 7. The assertions and the seed are again unchanged.
