@@ -6,6 +6,7 @@ use std::process::Child;
 use anyhow::Result;
 use tempfile::TempDir;
 use twinvol_drill::disk::{Disk, FileSystem, Unflushed, make_mounts_private};
+use twinvol_load::Content;
 use twinvol_rig::{PATIENCE, Pair, Side};
 
 use crate::setup::{FOREWARNING, Subject};
@@ -16,7 +17,8 @@ pub(crate) struct Power(Option<([Disk; 2], TempDir, Child)>);
 
 impl Power {
     /// Moves the subject to two disks of that size which can lose it. Their images are where it was.
-    pub(crate) fn supply(subject: &mut Subject, bytes: u64) -> Result<Power> {
+    /// `is_compact`: they take next to no room for the load's blocks.
+    pub(crate) fn supply(subject: &mut Subject, bytes: u64, is_compact: bool) -> Result<Power> {
         let (keeper, mounts) = (make_mounts_private()?, tempfile::tempdir()?);
         let [a, b] = Side::BOTH.map(|side| {
             let dir = &mut subject.dirs[side.index()];
@@ -24,7 +26,7 @@ impl Power {
             let image = tempfile::tempfile_in(&dir)?;
             *dir = mounts.path().join(side.name());
             let disk = Disk::with_size(FileSystem::Ext4, dir, dir.with_extension("img"), bytes)?;
-            disk.keep_in(image).map(|()| disk)
+            disk.keep_in(image, is_compact.then(Content::of_this_process)).map(|()| disk)
         });
         Ok(Power(Some(([a?, b?], mounts, keeper))))
     }

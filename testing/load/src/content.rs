@@ -94,6 +94,14 @@ impl Content {
         })
     }
 
+    /// The write and the block of the volume from which [`Self::fill`] would make exactly these bytes.
+    pub fn name_of_block(self, found: &[u8; BLOCK_BYTES]) -> Option<(Tag, u32)> {
+        let offset = u64::from_le_bytes(found[OFFSET].try_into().expect("eight bytes"));
+        let block = u32::try_from(offset / BLOCK_BYTES as u64).ok()?;
+        let tag = Tag::of_block(&self.identify(u64::from(block) * BLOCK_BYTES as u64, found));
+        (!matches!(tag, Tag::ZEROS | Tag::GARBAGE)).then_some((tag, block))
+    }
+
     /// What each sector holds.
     pub fn identify(self, offset: u64, data: &[u8]) -> Vec<Tag> {
         let mut genuine = [0; SECTOR_BYTES];

@@ -48,6 +48,9 @@ pub(crate) struct Args {
     /// Take nodes down by power losses, on emulated disks, and not by SIGKILL
     #[arg(long)]
     pub power: bool,
+    /// Those disks keep each of the load's blocks in eight bytes, so that all can be real. The times then mean little
+    #[arg(long, requires = "power")]
+    pub compact: bool,
     /// Writes a second during the resync
     #[arg(long, default_value_t = DEPOT_RATE)]
     pub rate: u32,
@@ -104,7 +107,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         sheet.key(REAL_BLOCKS, real as f64);
         sheet.key(Lower("changed blocks by write-zeroes"), (args.blocks - real) as f64);
         let (mut subject, bytes) = (subject.clone(), bytes_of(real * sides));
-        let power = args.power.then(|| Power::supply(&mut subject, 2 * bytes + (8 << 30)));
+        let power =
+            args.power.then(|| Power::supply(&mut subject, 2 * bytes + (8 << 30), args.compact));
         let power = power.transpose()?.unwrap_or_default();
         let depot = subject.depot(VOLUME_BYTES, bytes)?;
         depot.pair.separate();

@@ -1,11 +1,11 @@
 //! A disk in memory, with a write-back cache that a power loss empties.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use twinvol_load::SECTOR_BYTES;
+
+use super::image::Image;
 
 const PAGE_BYTES: usize = 4096;
 type Page = Arc<[u8; PAGE_BYTES]>;
@@ -42,7 +42,7 @@ pub(super) struct Medium {
     /// What was safe when the power failed. Later flushes do not reach it.
     after_power_loss: Option<Platter>,
     /// If there is one, it takes the flushed pages in place of the platter, until the power fails.
-    pub(super) image: Option<File>,
+    pub(super) image: Option<Image>,
 }
 
 impl Medium {
@@ -73,9 +73,9 @@ impl Medium {
         // Taken, not drained: draining costs the map's largest size ever, on every flush.
         for (index, mut versions) in std::mem::take(&mut self.cache) {
             let page = versions.pop().expect("it was written");
-            match &self.image {
+            match &mut self.image {
                 Some(image) if self.after_power_loss.is_none() => {
-                    image.write_all_at(&*page, (index * PAGE_BYTES) as u64).expect("it has room");
+                    image.write(index, &page);
                     self.platter.0.remove(&index)
                 }
                 None if *page == [0; PAGE_BYTES] => self.platter.0.remove(&index),
@@ -129,9 +129,7 @@ impl Medium {
         let mut page = [0; PAGE_BYTES];
         match (self.platter.0.get(&index), &self.image) {
             (Some(kept), _) => page = **kept,
-            (None, Some(image)) => {
-                image.read_exact_at(&mut page, (index * PAGE_BYTES) as u64).expect("it is sound");
-            }
+            (None, Some(image)) => image.read(index, &mut page),
             (None, None) => {}
         }
         page

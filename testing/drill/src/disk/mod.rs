@@ -10,6 +10,7 @@
 
 mod device;
 mod file_system;
+mod image;
 mod medium;
 
 use std::fs;
@@ -23,10 +24,12 @@ use anyhow::{Context, Result, ensure};
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
+use twinvol_load::Content;
 
 use device::Device;
 pub use device::Health;
 pub use file_system::FileSystem;
+use image::Image;
 pub use medium::{Platter, Unflushed};
 
 const DISK_BYTES: u64 = 8 << 30;
@@ -78,10 +81,10 @@ impl Disk {
     }
 
     /// From now on, flushed pages go to this empty file, so the disk can hold more than memory does.
-    /// A backup of it is then good only until the next flush.
-    pub fn keep_in(&self, image: fs::File) -> Result<()> {
+    /// A backup of it is then good only until the next flush. Blocks of `content` take eight bytes each.
+    pub fn keep_in(&self, image: fs::File, content: Option<Content>) -> Result<()> {
         image.set_len(self.device.with(|drive| drive.bytes))?;
-        self.device.with(|drive| drive.medium.image = Some(image));
+        self.device.with(|drive| drive.medium.image = Some(Image::new(image, content)));
         Ok(())
     }
 
