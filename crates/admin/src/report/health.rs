@@ -96,6 +96,7 @@ checks! {
     SEPARATED: Warn,
     RESYNCING: Warn,
     RESYNC_PAUSED: Warn,
+    RESYNC_STALLED: Warn,
     COPIES_HELD: Warn,
     COPIES_PILE_UP: Warn,
     COPY_OUTGROWS_DISK: Warn,
@@ -178,8 +179,16 @@ pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Fi
 /// Adds what follows from the report's own figures, and sums up.
 pub fn assess(report: &mut Report) {
     let replica_held = |it: &Report| replica_held(&it.status, it.replica());
-    let more = [of_state, copy_outgrows_disk, copies_held, replica_held, damage_seen, space_low]
-        .map(|of| of(report));
+    let more = [
+        of_state,
+        resync_stalled,
+        copy_outgrows_disk,
+        copies_held,
+        replica_held,
+        damage_seen,
+        space_low,
+    ]
+    .map(|of| of(report));
     report.findings.extend(more.into_iter().flatten());
     report.findings.extend(report.backup.as_ref().and_then(|it| it.finding()));
     report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
@@ -212,6 +221,15 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
         State::Resyncing => {
             RESYNCING.finding("some blocks are on one disk only; wait for the resync to finish")
         }
+    })
+}
+
+fn resync_stalled(report: &Report) -> Option<Finding> {
+    report.resync_is_stalled.then(|| {
+        RESYNC_STALLED.finding(
+            "the resync has made no headway for five minutes; look for flaps in `twinvol audit`, \
+             and at the other node's disk",
+        )
     })
 }
 

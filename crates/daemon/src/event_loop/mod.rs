@@ -436,6 +436,13 @@ impl EventLoop {
         self.supervisor.show(summary::state_name(status.state));
         let resyncing = Progress::applies_to(&status);
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
+        let is_apart = matches!(
+            status.state,
+            twinvol_mirror::State::Separated | twinvol_mirror::State::Joining
+        );
+        if !(resyncing || is_apart) || status.resync_limit_bytes_per_second == Some(0) {
+            self.resync_rate.excuse();
+        }
         self.filling.sample(now, status.used_bytes);
         self.tend_lifeline(status.used_bytes);
         self.scrub.note(now, status.scrub);

@@ -72,6 +72,7 @@ impl EventLoop {
             dial_error: self.link.dial_error(),
             paths: self.link.paths(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
+            resync_is_stalled: self.resync_rate.is_stalled(),
             filling_bytes_per_hour: self.filling.bytes_per_hour(),
             copies,
             base: self
