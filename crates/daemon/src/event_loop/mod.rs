@@ -336,6 +336,9 @@ impl EventLoop {
         }
         self.disk.answer_probes(&mut self.node, self.stop.is_running());
         let (pair, share) = (self.link.pair_id(), self.node.share());
+        if std::mem::take(&mut share.times_link) {
+            share.tcp_round_trip = self.link.round_trip_with_queues();
+        }
         let budget = self.machine.as_mut().and_then(|machine| machine.pay(pair, share));
         let wish = self.wish_for_link();
         let written =

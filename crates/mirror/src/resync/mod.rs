@@ -4,6 +4,7 @@
 //! block of its volume that a mirrored write is about to bring. So what the receiver takes is from before
 //! the feed's start, and durable: it takes a block only while that is still missing.
 
+mod bound;
 mod claiming;
 mod echo;
 mod pace;
@@ -11,7 +12,6 @@ mod pacer;
 mod receiver;
 mod sender;
 mod stream;
-mod tail;
 
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::sender::{Pacing, Sender};

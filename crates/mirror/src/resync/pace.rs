@@ -27,10 +27,6 @@ impl Pace {
         slower.max(Pace::SLOWEST)
     }
 
-    pub(super) fn halved(self) -> Pace {
-        self.slower(2)
-    }
-
     /// By the same step for all, so that resyncs which share something come to share it evenly.
     pub(super) fn faster(self) -> Pace {
         match self {
