@@ -21,6 +21,8 @@ use crate::yardsticks::{Copying, fio_copying, prewrite};
 pub(crate) const OF_FIO: Measure = Higher("share of fio's");
 pub(crate) const OF_SPLIT: Measure = Lower("time to level / split at 15000/s");
 pub(crate) const OF_CONNECTED: Measure = Lower("p99 / connected");
+const OF_MOVED: Measure = Lower("b wrote until level / moved");
+const WRITTEN: &str = "disk_written_bytes_total";
 
 const FILE_BYTES: u64 = 1 << 30;
 const FILL_REQUEST_BYTES: usize = 256 << 10;
@@ -79,7 +81,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         let fio = yardstick(case, args, subject)?;
         let sheet = &mut report.sheet(&subject.name, "resync");
         let (bytes, time) = match case {
-            Case::Fill => fill(args, subject),
+            Case::Fill => fill(args, subject, sheet),
             _ => catch_up(case, args, subject, sheet),
         }
         .context(case.name())?;
@@ -113,7 +115,7 @@ fn time_resync(depot: &Depot, load: Option<&Load>, reunite: impl FnOnce()) -> Ra
 }
 
 /// Returns the bytes that moved, and how long that took.
-fn fill(args: &Args, subject: &Subject) -> Result<(u64, Duration)> {
+fn fill(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<(u64, Duration)> {
     let (bytes, tag) = (bytes_of(args.blocks).next_multiple_of(1 << 20), Tag::fresh());
     let mut depot = subject.depot(bytes, bytes)?;
     depot.pair.b.kill();
@@ -123,6 +125,7 @@ fn fill(args: &Args, subject: &Subject) -> Result<(u64, Duration)> {
     depot.pair.replace_disk(Side::B);
     sleep(args.phase);
     let window = time_resync(&depot, None, || depot.pair.b.spawn());
+    sheet.put(Case::Fill.name(), OF_MOVED, depot.pair.b.count(WRITTEN) as f64 / bytes as f64);
     let expected = (0..bytes / bytes_of(1)).map(|block| (block, tag));
     check("the new disk", &Endpoint::volume_of(&depot.pair.b), expected)?;
     Ok((bytes, window.end - window.start))
@@ -145,10 +148,11 @@ fn catch_up(
     sleep(args.phase);
 
     let (moved, splits) = (depot.moved_bytes(), depot.pair.a.count("separations_total"));
-    let healed_at = now();
+    let (written, healed_at) = (depot.pair.b.count(WRITTEN), now());
     let window = time_resync(&depot, load.as_ref(), || depot.pair.link().heal());
     let record = load.map(Load::finish).transpose()?;
     let (moved, row) = (depot.moved_bytes() - moved, case.name());
+    sheet.put(row, OF_MOVED, (depot.pair.b.count(WRITTEN) - written) as f64 / moved as f64);
     if let Some((record, connected)) = record.as_ref().zip(connected) {
         let (latency, time) = (record.latency(window.clone()), window.end - window.start);
         phase(row, window.clone(), record, sheet);
