@@ -32,11 +32,11 @@ However long the log is, a fetch gets a fifth of what enters it. Otherwise clien
 - **It bounded only deposits.** A split of under 8 million blocks on a full 4 TiB is too sparse for them, and would still have filled the log. So would copies, comparisons by hash, and a full disk.
 - **It allowed 900 MiB of unsettled deposits,** which a crash of the target fetches again. The target for that is 64 MiB.
 - **A quick meeting dropped them,** so K52's test passed only if the sweep won a race. Now a node settles them before it takes a link, unless that stands still for a second.
-- **It ended the link when deposits were dropped.** Now the receiver claims again what is missing.
 - Taking a block off the missing ones dropped all deposits, which ruled out copies with holes, and hashes. Now that does so only if the block was deposited.
 
 ## Considered
 
+- **Claiming dropped deposits again on the same link.** That was built. It also asked twice for all that was on its way, which the simulator's check of G9 refused. The nodes now meet again.
 - **Waiting only once the log is short.** It may grow to three times the last 15 s of writes, so it is never short while a fetch is fast. By then the sweep owes gigabytes.
 - **Having the sweep follow fetched blocks at once.** A short resync would then pay for its second write before the pair is level.
 - **Counting from the log's length at the fetch's start.** Each crash would have raised the bound.

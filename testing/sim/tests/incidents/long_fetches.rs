@@ -114,21 +114,14 @@ fn flaps_undo_nothing_that_has_arrived() {
 
 /// A disk that refuses space which it has reserved may have dropped any of them.
 #[test]
-fn deposits_that_the_disk_drops_are_fetched_again_on_the_same_link() {
-    let mut on_same_link = 0;
-    for seed in 0..4 {
+fn deposits_that_the_disk_drops_are_fetched_again() {
+    for seed in 0..6 {
         let mut pair = split(seed, Blocks::Dense, VISIT);
         pair.heal_until(State::Resyncing);
         pair.until(|world| (1..=1500).contains(&missing_blocks(world, B)));
-        let separations = pair.status(B).counters.separations_total;
-        pair.refuse_on_disk(B, 5);
-        pair.run_for(millis(200));
+        pair.refuse_on_disk(B, 20);
+        pair.run_for(millis(1));
         pair.refuse_on_disk(B, 0);
-        pair.until(|world| world.both_are(State::Connected));
-        let counters = pair.status(B).counters;
-        let has_come_twice = counters.resync_bytes_received_total > u64::from(BLOCKS) * 4096;
-        on_same_link += u32::from(has_come_twice && counters.separations_total == separations);
-        pair.settle();
+        pair.heal_and_settle();
     }
-    assert!(on_same_link > 0);
 }
