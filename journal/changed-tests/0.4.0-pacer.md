@@ -11,3 +11,12 @@ No test of a fault, in the simulator or on real daemons, has changed.
 | `a_resync_stays_clear_of_a_limit` | Under 1% slow and over four batches, in 60 s | The same, in 20 s |
 | `slow_writes_that_are_not_its_doing`, `without_clients_it_still_yields` | The last pace | Each pace of ten seconds |
 | `a_queue_is_not_mistaken_for_the_usual`, in `echo.rs` | Learnt slowly while probing | There are no probes. It checks both speeds of learning at the slowest pace |
+
+# A resync that costs one snapshot
+
+**What.** In format 8, `a_resync_that_does_not_fit_costs_only_the_snapshots_whose_room_it_needs` fetched up to block 230. It now runs twice, to 204 and to 220. Its assertion and its seed are unchanged.
+
+**Why.** It needs a size for which one snapshot must go and two need not. 230 was at the upper edge, where the answer depends on whether a checkpoint has just grown, which in this miniature is 8 blocks.
+With the new pacer a dump came two blocks before the end, the disk was truly full, and a second snapshot went. Each fourth size from 196 to 228 costs one. From 232 to 248 it is one or two, in no order.
+
+**Is it as strict?** It has one case more, and each still fails if no snapshot or a second one goes. It no longer shows that the last ten blocks fit.

@@ -228,7 +228,7 @@ fn a_full_disk_gives_up_its_oldest_snapshot_before_a_sale_fails_and_never_a_copy
 #[test]
 fn a_resync_that_does_not_fit_costs_only_the_snapshots_whose_room_it_needs() {
     // In format 8, each spare cell that the map gives back frees twice the room.
-    let sizes = [(7, 190), (8, 230)];
+    let sizes = [(7, 190), (8, 204), (8, 220)];
     for (reserve_blocks, (format, end)) in
         [None, Some(0)].into_iter().flat_map(|it| sizes.map(|size| (it, size)))
     {
