@@ -81,3 +81,17 @@ So the pacer stays between the two targets, and misses both. Its p99 is 4.2 time
 3. **Such a queue also suspends the block for every four writes.** In the storm, two pairs with a full core waited over a second. A probe had presumably taken their queue for the usual.
 
 Each has a unit test, and none was timed. A cap at twice the mean from before the cut was considered, but that is what a resync's write takes anyway.
+
+## As published for 0.3.0
+
+`resync` moves 586 MiB of **real** data, with both nodes on one disk.
+
+| | MiB/s | Of what fio copies | Target | |
+|---|---|---|---|---|
+| Idle | 382 (372) | 0.80 (0.73) | 0.8 | barely met |
+| Beside 15,000 writes/s | 160 (110) | 0.37 (0.28) | 0.8 | **missed** |
+| Beside saturating clients | 182 (147) | 0.34 (0.28) | 0.2 | met |
+| Filling a new disk | 646 (605) | 0.81 (0.66) | 0.8 | **missed** when long |
+
+Under that load the pair was level in 0.37 (0.54) of the split, and p99 was 2.2 (2.7) times the connected one. The targets are 0.1 and 2.
+Fetched blocks are written a second time about 15 s later, which runs this short do not show: one fill of 7.6 GiB went at about 345 MiB/s.
