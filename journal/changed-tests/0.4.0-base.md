@@ -18,3 +18,14 @@ A replica now starts from the base, so a divergence fetches only what the other 
 | `costs::a_flap_while_diverged_*`, `costs::with_whole_replicas_*`, `divergence::both_nodes_show_how_much_*`, and on real daemons `divergence::a_divergence_is_held_through_restarts_*` | Each exact count is smaller, by the blocks that only the fetching side had written | That is the gain |
 | `replicas::status_the_metrics_and_the_page_*` | The same. It overwrites 256 unfetched blocks in place of 768, so that 512 are still left to be shown | `a` now has 768 on one disk, and not 1,280 |
 | `room::two_full_disks_*` | The volume has 48 blocks in place of 32, and all are overwritten | Both assert that the disks fill. With some seeds, the stores' spare room now took all 32 |
+
+## Checked by somebody who did not write it
+
+By reading. The exact counts and the auditor's lists are as strict or stricter, since nothing is filtered out any more. The larger volume of `room::two_full_disks_*` only restores its set-up. Three are **looser**:
+
+- `disks::`: 30 ms in all, where it was 20. The two tests `resolve_*` use the same wait when their first try is interrupted. No document promises that time, and the refusals are checked as before.
+- `roomy_pair`: the warm-up steps round a real new cost, one more sync at a store's first cut. No test now bounds the first lone write of that cut, so "no write waits for it" is unchecked.
+  On real daemons with flushes of up to 10 ms, that write took 17 to 36 ms, and 12 to 34 ms at the second cut. Those six pairs on a busy machine decide nothing.
+- `comparisons::`: the simulator's timing was changed after a failure, in both formats. The limit is 2 to 3 ms lower, which is no less strict about a wait for the comparison. It no longer tries that beside a rare delay.
+
+The oracle's new excuses are all in `oracle/bases.rs`, and take nothing from an older check. They are wide, though. After any limit on a disk, any base may be given up. After any merge, promotion or accepted restore, none is owed for the rest of the schedule.

@@ -9,3 +9,7 @@ The room that came free kept the disk from filling, so the test's own set-up fai
 
 **A second change.** At first it waited whatever the backup held. With the short or the shipped patience, B has finished converting by the time of the backup, so its twins are whole and rightly stay,
 and the wait never ended. It now waits only if B starts in format 7. The assertions and the seed are again unchanged.
+
+## Checked by somebody who did not write it
+
+As strict, with both changes. The wait comes before the disk is filled, and no assertion differs. So this test no longer has a disk that fills while twins are being given back.

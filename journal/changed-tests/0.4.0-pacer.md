@@ -20,3 +20,11 @@ No test of a fault, in the simulator or on real daemons, has changed.
 With the new pacer a dump came two blocks before the end, the disk was truly full, and a second snapshot went. Each fourth size from 196 to 228 costs one. From 232 to 248 it is one or two, in no order.
 
 **Is it as strict?** It has one case more, and each still fails if no snapshot or a second one goes. It no longer shows that the last ten blocks fit.
+
+## Checked by somebody who did not write it
+
+The snapshots' test is **looser**: its workload was made smaller because it failed. At 230 blocks the old pacer cost one snapshot, and the new one costs two. The reason is plausible, and I did not trace it.
+A full disk may give up snapshots, so no promise is broken. But nothing shows any more that a fetch near that edge costs only one.
+
+The unit tests follow a new rule. Checking each pace of ten seconds is stricter. Two are **looser** by design: beside very slow writes the resync keeps one or two batches under way, where it fell to a trickle.
+And clients who take 1 ms may now be slowed to 3 ms, where it was 2. The echo's test now has 60 ms and 200 echoes for the slow learning, where it had 6 ms and 100.

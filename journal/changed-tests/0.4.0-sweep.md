@@ -3,3 +3,8 @@
 | Test | Why | What replaces it |
 |---|---|---|
 | `two_busy_writers_that_part_on_a_longer_route_lose_nothing` | It needs the pair to split by itself, which is the fault K25 and takes luck. With its one seed that came after 0.6 to 2.5 s in three builds, and never in two others, one of them with the new pace. No check of the data had failed | The same story and checks, for the first of the seeds 1 to 8 in which the pair diverges. It fails if none does |
+
+## Checked by somebody who did not write it
+
+It is a change of seed, but of a set-up that needs the fault K25 to occur. No seed whose data check fails is passed over, since that panics. So the check of the data is as strict.
+It is **looser** in one way: a seed that does not diverge is dropped with its writes still open, and nothing of it is settled or read.

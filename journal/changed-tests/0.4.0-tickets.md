@@ -49,3 +49,5 @@ See [tickets](../tickets.md) and [nothing-beside-0.2.0](../nothing-beside-0.2.0.
 
 No client is fenced by its address any more, so no node of this release raises that warning. The simulator's
 `a_failover_to_the_loser_of_an_old_resolve_can_write` still has such a client, and now looks for its fence in `status`.
+
+That was checked by somebody who did not write it. It is as strict: the count of fences is exact, and the refused write is still tried.

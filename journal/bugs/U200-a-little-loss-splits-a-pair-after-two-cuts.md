@@ -1,0 +1,28 @@
+# U200: With TCP's long timer, 1% loss splits a pair after two cuts
+
+Status: open
+Found by: real daemons in two network namespaces, on a busy machine.
+
+## How it showed
+
+The promises say that 1% loss splits nothing. One node wrote up to 3,000 times a second, the route had `rto_min 200ms`, as any has before Linux 6.15, and nftables dropped 1% each way.
+Before the loss began, the link was cut for 1.5 s, with 1 s of mirroring after each cut. Each figure is the splits of one run of 30 to 60 s.
+
+| Cuts before | One write under way | Four |
+|---|---|---|
+| None | 0 | 0, 0 and 2 |
+| Two | 5 | 0 |
+| Three | 7 | 3 |
+| Three, with the short timer | 0 | 0 |
+
+The splits after cuts all came in the first 10 s. Each ended within moments, and the clients' record was right in every run. The log could blame the peer: "answers, but too slowly".
+
+## Cause
+
+Two cuts leave the link [30 ms of patience](../leaving.md), and one lost packet can take 200. That is by reading. The two splits with no cut before are not traced.
+
+By the same rule, one hiccup of 0.5 s would split a pair just after one cut, which was not tried. So that promise holds only once the whole patience is back.
+
+## Test
+
+It has none. `every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_now_and_then` begins with the whole patience.
