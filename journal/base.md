@@ -36,6 +36,9 @@ A planted bug that drops the branch at a start fails 4 of 400 schedules by that 
 - **A write in flight that was made again through the peer** left its blocks missing, though they were right. Those second tries are now noted.
 - **The winner worked out the copy's base by itself.** Beside an old disk and a short history it proved less than the loser, and the two
   disagreed. Only the node that makes a copy names its base now, unless that is 0.3.0.
+- **The same writes were taken to have one tip.** A history that lacks a generation cannot shorten a tip, so after restores the two nodes had two
+  names for one base, and one could not fetch it (seed 2237 with `--restores`). A node now takes the peer's spelling for a copy's base, and branches it
+  from what it has under the other name. Until `resolve`, each node still names the base of the two sides by itself, so one of them may lack it that long.
 
 The older tests found that the peer's used bytes had been taken for what its volume needs. With a cut among them, `empty` was refused and a full
 follower never came back (T62). A leader now gives its cut up to a full peer, and tells it a bound without what is still being freed.

@@ -83,7 +83,7 @@ pub(crate) struct Bases {
     pub(super) reviewed: Option<u64>,
 }
 
-/// Both nodes arrive at the same.
+/// Both nodes arrive at the same, if they spell the tip alike.
 fn name_of(tip: &Tip) -> CopyId {
     let hash = blake3::hash(&notes::encode(tip));
     CopyId(u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
@@ -246,15 +246,23 @@ impl Bases {
         Some(version)
     }
 
-    fn position_of(&self, tip: &Tip, history: &History) -> Option<usize> {
-        let is_it = |it: &Base| history.contains(&it.tip, tip) && history.contains(tip, &it.tip);
-        self.all().iter().position(is_it)
+    /// Those with just these writes. A history that lacks a generation spells a tip with more write numbers, so
+    /// one version may have two names.
+    fn with_writes_of(&self, tip: &Tip, history: &History) -> impl Iterator<Item = &Base> {
+        let is_it = |it: &&Base| history.contains(&it.tip, tip) && history.contains(tip, &it.tip);
+        self.all().iter().filter(is_it)
     }
 
-    /// Lists the base with just these writes, and branches it from the cut if that can be proved. `None` if two
-    /// sides have nothing in common, or in the unlikely case that its name is taken.
+    /// The same writes, spelt so that a base which is listed keeps its name.
+    pub(super) fn as_listed(&self, tip: &Tip, history: &History) -> Tip {
+        self.with_writes_of(tip, history).next().map_or(tip, |it| &it.tip).clone()
+    }
+
+    /// Lists the base of that very tip, and branches it from the cut if that can be proved, or else from the same
+    /// version under another name. `None` if two sides have nothing in common, or in the unlikely case that its
+    /// name is taken.
     fn prove(&mut self, store: &mut Store, history: &History, tip: &Tip) -> Option<CopyId> {
-        let position = self.position_of(tip, history).or_else(|| {
+        let position = self.all().iter().position(|it| it.tip == *tip).or_else(|| {
             let id = name_of(tip);
             (!tip.is_empty() && self.get(id).is_none()).then(|| {
                 self.proved.bases.push(Base { id, tip: tip.clone(), held: Held::No });
@@ -268,10 +276,19 @@ impl Bases {
             self.proved.bases[position].held = version.map_or(Held::GivenUp, Held::In);
             self.save(store);
         }
+        let is_whole = |&it: &VersionId| store.contents().set(Set::Missing(it)).is_empty();
+        if self.all()[position].held == Held::No {
+            let same = self.with_writes_of(tip, history).filter_map(Base::version).find(is_whole);
+            if let Some(same) = same {
+                self.proved.bases[position].held = Held::In(store.branch(same));
+                self.save(store);
+            }
+        }
         Some(self.all()[position].id)
     }
 
-    /// `common` is what that copy shares with the version that replaced it. The first word on that stands.
+    /// `common` is what that copy shares with the version that replaced it. The first word on that stands, in its
+    /// own spelling, so that both nodes have one name for it.
     pub(super) fn name_for_copy(
         &mut self,
         store: &mut Store,
@@ -294,7 +311,7 @@ impl Bases {
         history: &History,
         common: Option<&Tip>,
     ) {
-        let id = common.and_then(|it| self.prove(store, history, it));
+        let id = common.and_then(|it| self.prove(store, history, &self.as_listed(it, history)));
         if std::mem::replace(&mut self.proved.of_sides, id) != id {
             self.save(store);
         }

@@ -47,7 +47,7 @@ impl Versions {
         let Some(copy) = copy.map(|it| fingerprint(&it.listing)) else { return };
         let (has_sides, bases) = (self.replica().is_some(), &mut self.catalogue.bases);
         if !self.history.contains(new, old) {
-            let common = self.history.common(old, new);
+            let common = bases.as_listed(&self.history.common(old, new), &self.history);
             bases.name_for_copy(self.log.store_mut(), &self.history, copy, &common);
         }
         if !has_sides {
