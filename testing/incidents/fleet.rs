@@ -135,8 +135,8 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     assert_eq!(output.code, Some(1));
     let status: Value = serde_json::from_str(&output.stdout).unwrap();
     let expected: [(_, _, u64, &[_]); 7] = [
-        // Each version of a block that either side wrote.
-        ("york", "diverged", 2 * 20, &[]),
+        // What each side wrote. Both nodes have the older data in their base.
+        ("york", "diverged", 10 + 15, &[]),
         ("ayr", "unreachable", 0, &["no connection in time", "cannot be looked up"]),
         ("ely", "unreachable", 0, &["not twinvol's admin api", "line 14: this is not pair"]),
         ("leeds", "separated", 256, &["frozen"]),
@@ -160,7 +160,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
         Vec::from_iter(last_rows.into_iter().map(|words| Vec::from_iter(words).join(" "))),
         [
             "bath connected 0 B 0 shared unset a connected, b connected",
-            "york diverged 160 KiB 0 shared unset a diverged, b diverged"
+            "york diverged 100 KiB 0 shared unset a diverged, b diverged"
         ]
     );
 }
