@@ -357,6 +357,48 @@ fn both_sides_of_a_divergence_and_the_unsettled_copy_outlast_a_prune() {
     of_b.assert_on(&new.a);
 }
 
+/// U220.
+#[test]
+fn a_cut_off_nodes_idle_backups_do_not_stand_in_for_those_of_the_node_that_sells() {
+    let pair = depot().cuttable().start();
+    let (folder, url) = set_folder(&pair, &[]);
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.assert_level(&record);
+    pair.separate();
+    record.write(&pair.b, 5..20);
+    let idle = send_alone(&pair.a);
+    let mut schedule = tied_command(BINARY);
+    schedule.args(["backup", "schedule", dir(&pair.b)]);
+    let _on_b = Process::spawn(schedule);
+    let counted = || pair.b.status()["backup"]["newest"].as_str().map(String::from);
+    wait_until("b has taken its turn", || counted().is_some());
+    let newest = counted().unwrap();
+    assert_eq!(each(&list(&url), "name"), [&idle, &newest]);
+    record.assert_in_image(&restore_by_hand(&folder, &newest));
+    assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "newer than this node's volume");
+}
+
+/// U221.
+#[test]
+fn a_restore_decides_against_no_backup_that_is_sent_after_it() {
+    let pair = depot().cuttable().start();
+    let (_, url) = set_folder(&pair, &[]);
+    let mut record = Record::written(&pair.a, 0..10);
+    send(&pair.a);
+    Record::written(&pair.a, [0]);
+    pair.wait_for("connected");
+    pair.a.run("restore", &["--from", &url, "--yes"]).ok();
+    pair.assert_level(&record);
+    pair.separate();
+    record.write(&pair.b, 5..20);
+    let from_b = send_alone(&pair.b);
+    assert_mentions(&backup(&["run", dir(&pair.a)]).refused(), "newer than this node's volume");
+    Record::written(&pair.a, [30]);
+    let from_a = send_alone(&pair.a);
+    let current = Vec::from_iter(list(&url).into_iter().filter(|it| it["current"] == true));
+    assert_eq!(each(&current, "name"), [&from_b, &from_a]);
+}
+
 #[test]
 fn the_schedule_sends_each_backup_once_from_whichever_node_is_up_while_head_office_prunes() {
     let pair = depot().start();

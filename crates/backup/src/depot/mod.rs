@@ -20,7 +20,7 @@ use twinvol_mirror::State;
 
 pub use self::node::note_restore;
 pub use self::settings::Settings;
-use self::standing::{Standing, has_source, is_dead, since_last_backup, snapshot_of};
+use self::standing::{Standing, has_own_side, has_source, is_dead, since_last_backup, snapshot_of};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
 use crate::store::{Damaged, Store};
@@ -145,7 +145,7 @@ impl Depot {
         // Before the standing, so that whatever has these writes has those of all that it follows.
         let tip = lineage(&[])?.tip;
         let standing = Standing::of(&catalogue, &report, lineage)?;
-        self.latest = standing.latest(&report).map(|it| it.plan.clone());
+        self.latest = standing.latest(&catalogue, &report).map(|it| it.plan.clone());
 
         let mut open = Vec::new();
         for plan in catalogue.unfinished().filter(|it| has_source(&report, it)) {
@@ -205,8 +205,7 @@ impl Depot {
     ) -> Result<Step> {
         let (status, mut number) = (&report.status, self.catalogue.last_number + 1);
         // Unless this node has a side of its own to save, the other node's backup will do.
-        let is_one_volume =
-            status.state != State::Diverged && (status.linked || status.changed_blocks == 0);
+        let is_one_volume = !has_own_side(report);
         let is_theirs = |it: &&Plan| {
             it.kind == Kind::Volume
                 && it.node != status.node

@@ -12,11 +12,12 @@ use twinvol_host::directory::Directory;
 use twinvol_mirror::CopyId;
 
 use super::send::{Found, Source};
+use crate::catalogue::Catalogue;
 use crate::format::{BLOCK, number_of};
 
 /// A backup's snapshot is called this and its number. Both nodes know the name, so only one gets it.
 const TAKEN: &str = "offsite.";
-/// With a backup's name: the volume was restored from that.
+/// With a backup's name and a number: the volume was restored from that, when that number was the highest.
 const RESTORED: &str = "offsite.from.";
 
 pub(super) fn snapshot_name(number: u64) -> String {
@@ -33,8 +34,9 @@ pub(super) fn number(snapshot: &SnapshotReport) -> Option<u64> {
     number.filter(|&it| snapshot_name(it) == plain_name(snapshot))
 }
 
-pub(super) fn restored_from(snapshot: &SnapshotReport) -> Option<&str> {
-    plain_name(snapshot).strip_prefix(RESTORED).filter(|it| number_of(it).is_some())
+pub(super) fn restored_from(snapshot: &SnapshotReport) -> Option<(&str, u64)> {
+    let (name, highest) = plain_name(snapshot).strip_prefix(RESTORED)?.split_once('.')?;
+    number_of(name).and(Some((name, highest.parse().ok()?)))
 }
 
 pub(super) fn report(directory: &Directory) -> Result<Report> {
@@ -71,11 +73,12 @@ pub(super) fn release(directory: &Directory, snapshot: &SnapshotReport) -> Resul
 }
 
 /// Records on both nodes that the volume has come from this backup, so that the next one follows it.
-pub fn note_restore(directory: &Directory, backup: &str) -> Result<()> {
+pub fn note_restore(directory: &Directory, catalogue: &Catalogue, backup: &str) -> Result<()> {
+    let highest = catalogue.records().last().map_or(0, |it| it.plan.number());
     let snapshots = report(directory)?.snapshots;
     let mut earlier = snapshots.iter().filter(|it| restored_from(it).is_some());
     earlier.try_for_each(|it| release(directory, it))?;
-    take(directory, format!("{RESTORED}{backup}")).map(drop)
+    take(directory, format!("{RESTORED}{backup}.{highest}")).map(drop)
 }
 
 impl Source for Directory {

@@ -37,6 +37,11 @@ pub(super) fn has_source(report: &Report, plan: &Plan) -> bool {
     }
 }
 
+/// It has writes that the other node lacks, and is not about to get.
+pub(super) fn has_own_side(Report { status, .. }: &Report) -> bool {
+    status.state == State::Diverged || (!status.linked && status.changed_blocks > 0)
+}
+
 /// Neither node can finish it.
 pub(super) fn is_dead(catalogue: &Catalogue, report: &Report, plan: &Plan) -> bool {
     let status = &report.status;
@@ -66,10 +71,11 @@ impl<'a> Standing<'a> {
         let status = &report.status;
         // Both nodes have this one volume, so whatever else they know of has been decided against.
         let is_agreed = status.state == State::Connected && status.backup_flaw.is_none();
-        let recent = since_last_backup(report, catalogue).iter();
-        let mut recent = recent.filter(|it| is_agreed || it.node == status.node);
-        let restored = recent.rfind(|it| node::restored_from(it).is_some());
-        let restored = restored.and_then(|it| catalogue.get(node::restored_from(it)?));
+        let recent = since_last_backup(report, catalogue).iter().rev();
+        let restore =
+            recent.filter(|it| is_agreed || it.node == status.node).find_map(node::restored_from);
+        let (restored, highest_then) =
+            restore.and_then(|(name, highest)| Some((catalogue.get(name)?, highest))).unzip();
 
         let heads = catalogue.heads();
         let (mut next, mut seen) = (catalogue.ends(), BTreeSet::new());
@@ -92,7 +98,9 @@ impl<'a> Standing<'a> {
         follows.dedup_by_key(|it| &it.plan.name);
         let is_lacked = |head: &&Record| follows.iter().all(|it| it.plan.name != head.plan.name);
         let (sets_aside, rivals) = heads.into_iter().filter(is_lacked).partition(|it| {
-            restored.is_some() || (is_agreed && snapshot_of(report, &it.plan).is_some())
+            // Whoever restored did not know of a later backup, such as the other node's during a cut.
+            Some(it.plan.number()) <= highest_then
+                || (is_agreed && snapshot_of(report, &it.plan).is_some())
         });
         Ok(Standing { follows, sets_aside, rivals, is_stranger })
     }
@@ -106,8 +114,16 @@ impl<'a> Standing<'a> {
     }
 
     /// The backup whose age counts for this node.
-    pub(super) fn latest(&self, report: &Report) -> Option<&'a Record> {
-        self.outrun_by(report).filter(|_| !self.is_stranger).or(self.follows.first().copied())
+    pub(super) fn latest(&self, catalogue: &'a Catalogue, report: &Report) -> Option<&'a Record> {
+        if !has_own_side(report) {
+            let outrun = self.outrun_by(report).filter(|_| !self.is_stranger);
+            return outrun.or(self.follows.first().copied());
+        }
+        // However new the other node's are, those that it took by itself lack this side.
+        let line = catalogue.reach(self.follows.iter().map(|it| &it.plan.name), |_| true);
+        let line = line.into_iter().filter_map(|it| catalogue.get(it));
+        line.filter(|it| it.plan.node == report.status.node || has_source(report, &it.plan))
+            .max_by_key(|it| it.plan.number())
     }
 
     pub(super) fn check_fit(&self, report: &Report, adopts: bool) -> Result<()> {

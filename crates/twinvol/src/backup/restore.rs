@@ -62,7 +62,7 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
         return sent.with_context(|| format!("nothing was restored, since {name} cannot be read"));
     }
     let Response::Imported(imported) = daemon.next_response()? else { return Err(unexpected()) };
-    if let Err(error) = depot::note_restore(&directory, name) {
+    if let Err(error) = depot::note_restore(&directory, &catalogue, name) {
         eprintln!("WARNING: {error:#}. So the next backup may need `twinvol backup run --adopt`.");
     }
     if !files.is_empty() {
