@@ -23,6 +23,7 @@ pub(crate) enum Conflict {
     LosersSchema,
     WinnersSchema,
     Internal,
+    Unforeseen,
     NoBase,
 }
 
@@ -40,7 +41,12 @@ impl Conflict {
             Conflict::NoKey => "it has no key, so an update shows as a delete and an insert",
             Conflict::LosersSchema => "the loser made or altered the table",
             Conflict::WinnersSchema => "the winner altered or dropped the table",
-            Conflict::Internal => "the database keeps this table for an index or large objects",
+            Conflict::Internal => {
+                "the database keeps this table for large objects, or for an index that must be rebuilt after any SQL"
+            }
+            Conflict::Unforeseen => {
+                "it has a trigger or a rule that cannot be turned off, or a constraint that cannot be followed"
+            }
             Conflict::NoBase => "there is no base, so this may be the winner's doing",
         }
     }

@@ -67,6 +67,9 @@ impl<'a> Plan<'a> {
                 _ if table.is_internal => Some(Conflict::Internal),
                 (Some(None | Some(false)), _) => Some(Conflict::LosersSchema),
                 (_, None | Some(false)) => Some(Conflict::WinnersSchema),
+                _ if winner.find(table).is_some_and(|it| it.is_unforeseen(winner)) => {
+                    Some(Conflict::Unforeseen)
+                }
                 _ => key.is_none().then_some(Conflict::NoKey),
             };
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());

@@ -27,6 +27,13 @@ pub(crate) struct Table {
     pub(crate) columns: Vec<Column>,
     /// The primary key comes first. Indexes on expressions or on some rows are left out.
     pub(crate) uniques: Vec<Vec<String>>,
+    pub(crate) has_other_uniques: bool,
+    /// Those of `uniques` that PostgreSQL checks by a trigger, and so not while triggers are off.
+    #[serde(default)]
+    pub(crate) deferrable: Vec<Vec<String>>,
+    /// It has a trigger or a rule that fires anyway, or a constraint that these fields do not describe.
+    #[serde(default)]
+    pub(crate) has_hidden_ties: bool,
     pub(crate) has_primary_key: bool,
     pub(crate) references: Vec<Reference>,
     #[serde(default)]
@@ -76,6 +83,18 @@ impl Table {
             let is_primary = at == 0 && self.has_primary_key;
             (is_primary || columns.iter().all(|&it| self.columns[it].not_null)).then_some(columns)
         })
+    }
+
+    /// SQL for it might do more than the list says, or tie a row to another parent.
+    pub(crate) fn is_unforeseen(&self, catalogue: &Catalogue) -> bool {
+        let is_computed = |Reference { columns, parent, to }: &Reference| {
+            let mut parents = catalogue
+                .tables
+                .iter()
+                .filter(|it| it.database == self.database && it.name == *parent);
+            self.positions(columns).is_none() || parents.any(|it| it.positions(to).is_none())
+        };
+        self.has_hidden_ties || self.references.iter().any(is_computed)
     }
 
     pub(crate) fn has_shape_of(&self, other: &Table) -> bool {

@@ -49,16 +49,39 @@ struct Holder {
     columns: Vec<usize>,
 }
 
+/// Hashes of a row's values in those columns.
+#[derive(PartialEq)]
+struct Held {
+    exact: String,
+    /// A row may refer to `R7` as `r7`, or to `7.00` as `7`. Where it cannot, this only holds back more.
+    loose: String,
+}
+
+fn loosely(value: &Value) -> Vec<u8> {
+    let text = String::from_utf8_lossy(value.bytes()).trim_end_matches(' ').to_lowercase();
+    match value {
+        Value::Blob(bytes) => bytes.clone(),
+        Value::Number(_) if text.contains('.') && !text.contains('e') => {
+            text.trim_end_matches('0').trim_end_matches('.').into()
+        }
+        _ => text.into(),
+    }
+}
+
 impl Holder {
     /// `None` without a row, or with a null, which is never equal to anything.
-    fn value(&self, row: &Option<Row>) -> Option<String> {
-        let mut hash = blake3::Hasher::new();
-        self.set.iter().for_each(|it| _ = hash.update(&it.to_le_bytes()));
-        for &column in &self.columns {
-            let value = Some(&row.as_ref()?[column]).filter(|it| **it != Value::Null)?.bytes();
-            hash.update(&value.len().to_le_bytes()).update(value);
-        }
-        Some(hash.finalize().to_hex()[..32].to_owned())
+    fn value(&self, row: &Option<Row>) -> Option<Held> {
+        let hash = |spelling: fn(&Value) -> Vec<u8>| {
+            let mut hash = blake3::Hasher::new();
+            self.set.iter().for_each(|it| _ = hash.update(&it.to_le_bytes()));
+            for &column in &self.columns {
+                let value =
+                    spelling(Some(&row.as_ref()?[column]).filter(|it| **it != Value::Null)?);
+                hash.update(&value.len().to_le_bytes()).update(&value);
+            }
+            Some(hash.finalize().to_hex()[..32].to_owned())
+        };
+        Some(Held { exact: hash(|it| it.bytes().into())?, loose: hash(loosely)? })
     }
 }
 
@@ -110,8 +133,10 @@ impl Ties {
     pub(crate) fn note(&mut self, rows: &Rows, change: Option<usize>) -> Result<()> {
         let (ties, table) = (&self.tables[rows.table], rows.table);
         // A cause without a change always holds.
-        let mut add = |topic: Topic, value: &Option<String>, role, change: Option<usize>| {
-            let (Some(value), topic) = (value, topic as usize) else { return Ok(()) };
+        let mut add = |topic: Topic, value: &Option<Held>, role, change: Option<usize>| {
+            let Some(Held { exact, loose }) = value else { return Ok(()) };
+            let value = if matches!(topic, Topic::Taken) { exact } else { loose };
+            let topic = topic as usize;
             let change = change.map(|it| it.to_string()).unwrap_or_default();
             self.facts.add(format!("{topic}{value} {role} {table} {change}").as_bytes())
         };

@@ -395,6 +395,100 @@ fn without_a_base_the_list_says_so_and_gets_no_sql() {
     assert_eq!(split.list(), ["sales insert 2 no_base", "sales insert 20 no_base"]);
 }
 
+/// U222 to U225.
+#[test]
+fn postgres_sql_neither_applies_twice_nor_fires_a_trigger_nor_pays_for_the_winners_sale() {
+    let split = Split::postgres(
+        &format!(
+            "{SEATS} CREATE TABLE late (id int PRIMARY KEY DEFERRABLE);
+            CREATE TABLE loud (id int PRIMARY KEY);
+            CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+            CREATE TRIGGER t AFTER INSERT ON loud FOR EACH ROW EXECUTE FUNCTION f();
+            ALTER TABLE loud ENABLE ALWAYS TRIGGER t;
+            CREATE TABLE sales (id numeric(9, 2) PRIMARY KEY, fare int);
+            CREATE TABLE paid (id int PRIMARY KEY, sale int REFERENCES sales);
+            CREATE TABLE parts (id int PRIMARY KEY, sale numeric(9, 2)) PARTITION BY RANGE (id);
+            CREATE TABLE part PARTITION OF parts DEFAULT;
+            ALTER TABLE part ADD FOREIGN KEY (sale) REFERENCES sales;"
+        ),
+        &format!(
+            "{SWAP} INSERT INTO late VALUES (1); INSERT INTO loud VALUES (1); INSERT INTO sales VALUES (70, 1);
+            INSERT INTO paid VALUES (1, 70); INSERT INTO parts VALUES (1, 70);"
+        ),
+        "INSERT INTO sales VALUES (70, 2);",
+    );
+    assert_eq!(split.recover().gaps.len(), 2);
+    let expected = [
+        "late insert 1",
+        "loud insert 1 unforeseen",
+        "paid insert 1 parent_in_conflict",
+        "parts insert 1 unforeseen",
+        "sales insert 70.0 key_used_by_both",
+        "seats update 1",
+        "seats update 2",
+    ];
+    assert_eq!(split.list(), expected);
+    let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+    live.sql("INSERT INTO late VALUES (1);");
+    assert_mentions(&live.try_sql(&sql).unwrap_err(), "no longer as expected");
+    live.sql("DELETE FROM late;");
+    live.sql(&sql);
+    assert_eq!(live.sql("SELECT id FROM late; SELECT id FROM seats WHERE is_live = 1;"), "1\n1");
+}
+
+const SEATS: &str = "CREATE TABLE seats (id int PRIMARY KEY, seat int, is_live int);
+    CREATE UNIQUE INDEX once ON seats (seat) WHERE is_live = 1;
+    INSERT INTO seats VALUES (1, 1, 0), (2, 1, 1);";
+const SWAP: &str = "UPDATE seats SET is_live = 0; UPDATE seats SET is_live = 1 WHERE id = 1;";
+
+/// U224 and U225.
+#[test]
+fn sqlites_sql_pays_for_no_sale_of_the_winners_and_trips_over_no_partial_index() {
+    let split = Split::sqlite(
+        &format!(
+            "{SEATS} CREATE TABLE sales (id TEXT COLLATE NOCASE PRIMARY KEY, fare, code AS (id || '!') UNIQUE);
+            CREATE TABLE coded (id INT PRIMARY KEY, sale REFERENCES sales (code));
+            CREATE TABLE paid (id INT PRIMARY KEY, sale REFERENCES sales);
+            CREATE TABLE notes (id INT PRIMARY KEY, note, sale AS (note ->> 'sale') REFERENCES sales);"
+        ),
+        &format!(
+            r#"{SWAP} INSERT INTO sales VALUES ('R7', 1); INSERT INTO paid VALUES (1, 'r7');
+            INSERT INTO coded VALUES (1, 'R7!'); INSERT INTO notes VALUES (1, '{{"sale": "R7"}}');"#
+        ),
+        "INSERT INTO sales VALUES ('R7', 2);",
+    );
+    assert_eq!(split.recover().gaps.len(), 2);
+    let expected = [
+        "coded insert 1 unforeseen",
+        "notes insert 1 unforeseen",
+        "paid insert 1 parent_in_conflict",
+        "sales insert R7 key_used_by_both",
+        "seats update 1",
+        "seats update 2",
+    ];
+    assert_eq!(split.list(), expected);
+    let live = split.open("winner");
+    live.sql(&split.read("changes.sql"));
+    assert_eq!(live.sql("SELECT id FROM seats WHERE is_live;"), "1");
+}
+
+/// U226.
+#[test]
+fn a_full_text_index_is_a_gap_that_says_to_rebuild_it() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, place);
+        CREATE VIRTUAL TABLE words USING fts5(place, content = sales, content_rowid = id);
+        CREATE TRIGGER t AFTER INSERT ON sales BEGIN INSERT INTO words (rowid, place) VALUES (new.id, new.place); END;",
+        "INSERT INTO sales VALUES (1, 'york');",
+        "",
+    );
+    assert_mentions(&split.recover().gaps[0], "must be rebuilt");
+    let live = split.open("winner");
+    live.sql(&split.read("changes.sql"));
+    live.sql("INSERT INTO words (words) VALUES ('rebuild');");
+    assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1");
+}
+
 #[test]
 fn a_long_chain_of_rows_follows_its_first_into_conflict() {
     let split = Split::sqlite(

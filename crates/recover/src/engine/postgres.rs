@@ -391,6 +391,20 @@ impl Engine for Postgres {
             "INSERT INTO twinvol_guard (dangling) SELECT 1 FROM twinvol_dangling WHERE {} > before;\n",
             self.dangling(scope)
         );
+        for table in scope
+            .all
+            .iter()
+            .filter(|it| scope.changed.iter().any(|changed| changed.name == it.name))
+        {
+            for names in &table.deferrable {
+                let columns = Vec::from_iter(names.iter().map(|it| self.identifier(it))).join(", ");
+                sql += &format!(
+                    "INSERT INTO twinvol_guard (change) SELECT 0 FROM {} \
+                     WHERE num_nulls({columns}) = 0 GROUP BY {columns} HAVING count(*) > 1;\n",
+                    self.only(table)
+                );
+            }
+        }
         // Or the next sale would be given a number that has just been filled.
         for (name, top) in highest.iter().filter_map(|(it, top)| Some((it.sequence.as_ref()?, top)))
         {

@@ -2,6 +2,18 @@
 WITH names AS (
     SELECT c.oid, json_build_object('schema', n.nspname, 'table', c.relname) AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+), uniques AS (
+    SELECT i.*, to_json(ARRAY(
+        SELECT attname FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (number, place)
+        JOIN pg_attribute ON attrelid = i.indrelid AND attnum = number
+        WHERE place <= i.indnkeyatts ORDER BY place)) AS names
+    FROM pg_index i WHERE i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
+), hidden_ties (id) AS (
+    SELECT tgrelid::regclass FROM pg_trigger WHERE tgenabled IN ('A', 'R')
+    UNION SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')
+    UNION SELECT conrelid FROM pg_constraint WHERE contype = 'x' AND condeferrable
+    UNION SELECT conrelid FROM pg_constraint JOIN pg_class c ON c.oid IN (conrelid, confrelid)
+        WHERE c.relispartition AND conparentid = 0 AND (contype = 'f' OR condeferrable)
 )
 SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_build_object(
     'name', names.name,
@@ -23,14 +35,12 @@ SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_bui
         FROM pg_attribute a
         WHERE a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
         ORDER BY a.attnum),
-    'uniques', ARRAY(
-        SELECT to_json(ARRAY(
-            SELECT attname FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (number, place)
-            JOIN pg_attribute ON attrelid = t.oid AND attnum = number
-            WHERE place <= i.indnkeyatts ORDER BY place))
-        FROM pg_index i
-        WHERE i.indrelid = t.oid AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
-        ORDER BY i.indisprimary DESC, i.indkey::text),
+    'uniques', ARRAY(SELECT names FROM uniques WHERE indrelid = t.oid ORDER BY indisprimary DESC, indkey::text),
+    'deferrable', ARRAY(SELECT names FROM uniques WHERE indrelid = t.oid AND NOT indimmediate),
+    'has_other_uniques', EXISTS (
+        SELECT FROM pg_index WHERE indrelid = t.oid
+            AND (indisexclusion OR indisunique AND (indpred IS NOT NULL OR indexprs IS NOT NULL))),
+    'has_hidden_ties', t.oid IN (SELECT coalesce(pg_partition_root(id), id)::oid FROM hidden_ties),
     'references', ARRAY(
         SELECT json_build_object(
             'parent', (SELECT name FROM names WHERE oid = f.confrelid),

@@ -3,6 +3,10 @@ SELECT json_object(
     'name', json_object('schema', 'main', 'table', t.name),
     'is_internal', json(iif(t.type = 'shadow', 'true', 'false')),
     'has_primary_key', json(iif(EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk), 'true', 'false')),
+    'has_other_uniques', json(iif(EXISTS (
+        SELECT 1 FROM pragma_index_list(t.name) AS i
+        WHERE i."unique" AND (i.partial OR EXISTS (SELECT 1 FROM pragma_index_info(i.name) WHERE name IS NULL))
+        ), 'true', 'false')),
     'columns', (
         SELECT json_group_array(json_object('name', name, 'type', type, 'not_null', json(iif("notnull", 'true', 'false'))))
         FROM pragma_table_info(t.name)),
@@ -25,7 +29,7 @@ SELECT json_object(
                 'to', json_group_array(c.name)) AS reference
             FROM pragma_foreign_key_list(t.name) AS f
             JOIN sqlite_schema AS p ON p.type = 'table' AND p.name = f."table" COLLATE NOCASE
-            JOIN pragma_table_info(p.name) AS c
+            JOIN pragma_table_xinfo(p.name) AS c
                 ON iif(f."to" IS NULL, c.pk = f.seq + 1, c.name = f."to" COLLATE NOCASE)
             GROUP BY f.id)))
 FROM pragma_table_list AS t

@@ -95,9 +95,8 @@ fn write_transaction(
 fn is_in_place(Compared { table, .. }: &Compared<'_>, rows: &Rows) -> bool {
     let (Some(before), Some(after)) = (&rows.before, &rows.after) else { return false };
     let mut changed = table.columns.iter().enumerate().filter(|(at, _)| before[*at] != after[*at]);
-    changed.all(|(_, it)| {
-        it.sequence.is_none() && !table.uniques.iter().flatten().any(|name| *name == it.name)
-    })
+    let is_unique = |column: &str| table.uniques.iter().flatten().any(|it| it == column);
+    !table.has_other_uniques && changed.all(|(_, it)| it.sequence.is_none() && !is_unique(&it.name))
 }
 
 fn note_numbers(
