@@ -6,8 +6,8 @@ The bugs, U220 to U226, were first guessed from the code, and then shown. Both i
 ## What held
 
 - **Three random runs of 45 s on a real pair,** drawing from writes, trims, cuts, kills, resolves, merges, `promote`, `grow`, `restore`, a disk put back, snapshots and prunes.
-  Each of their 42 backups passed `check`. Those of the volume were restored by the manual's recipe and compared with an export, when sent and after each prune,
-  and so were the copies. None differed, and a connected pair's new backup was always the only current one. Runs so short meet each rare step a few times at most.
+  They sent 42 backups, and `check` passed after each prune and at the end. Those of the volume were restored by the manual's recipe and compared with an export, when sent and after each prune,
+  and the copies after each prune and at the end. None differed, and a connected pair's new backup was always the only current one. Runs so short meet each rare step a few times at most.
 - **Composite foreign keys in another order, and cycles,** in both databases: exactly the rows that hang on a conflict were held back.
 - **The bases** of a merge's copy, and of a later cut, were exact on both nodes.
 
