@@ -321,6 +321,8 @@ fn answer_until_done(
         }
         pair.run_for(millis(1));
         if pair.node(side).unwrap().waits_to_see(client).next().is_some() {
+            // A real answer takes a round trip. One in the very instant of its question would show nothing.
+            pair.run_for(std::time::Duration::from_micros(100));
             pair.see_client(side, client);
             questions += 1;
         }
