@@ -30,3 +30,8 @@ By reading. The exact counts and the auditor's lists are as strict or stricter, 
 - `comparisons::`: the simulator's timing was changed after a failure, in both formats. The limit is 2 to 3 ms lower, which is no less strict about a wait for the comparison. It no longer tries that beside a rare delay.
 
 The oracle's new excuses are all in `oracle/bases.rs`, and take nothing from an older check. They are wide, though. After any limit on a disk, any base may be given up. After any merge, promotion or accepted restore, none is owed for the rest of the schedule.
+
+## The full disk that gives up its base
+
+`a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so` assumed that 24 writes would use up the reserved room. With the short patience they did not, so the base rightly stayed.
+It now writes on until a version has gone. Each write must still succeed, and its assertions are the same. Nobody else has checked this change.

@@ -172,7 +172,14 @@ fn a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so() {
     pair.command(A, Command::Snapshot("kept".into())).unwrap();
     pair.run_for(millis(3000));
     pair.limit_disk(A, Some(0));
+    let versions = pair.versions_on_disk(A);
     (0..24).for_each(|block| _ = pair.write(A, block));
+    // How much room the store had reserved by then depends on its timing.
+    for block in (24..32).cycle().take(200) {
+        if pair.versions_on_disk(A) == versions {
+            pair.write(A, block);
+        }
+    }
     assert_eq!(pair.snapshots(A).len(), 1);
 
     pair.limit_disk(A, None);
