@@ -1,10 +1,16 @@
 # A check of 0.4.0's write path
 
-By somebody who wrote none of it, with debug builds on a busy machine. No lost or doubled write, stale read or hang was found.
+By somebody who wrote none of it, with debug builds on a busy machine. No lost or doubled write or stale read was found. Two bugs stay open, U200 and U201.
+
+## The record of clients
+
+It ran once, at 87c8f946, and **failed**: 43 of 44 rounds were right, with 1,142,759 writes and 1,294,213 reads in them. The run had 88 power losses.
+In the other round the data was right too, but the pair did not meet within 40 s. That is [U201](bugs/U201-repeated-trims-keep-a-pair-apart.md), which 0.3.0 has as well.
+Later commits have not been through it.
 
 ## Changed tests
 
-Each change to a test or an oracle from 834031d7 to 87c8f946 was read. The verdicts stand under the authors' accounts in [changed-tests](changed-tests/README.md).
+Each change to a test or an oracle from 834031d7 to 37eb419f was read. The verdicts stand under the authors' accounts in [changed-tests](changed-tests/README.md).
 Some are looser in [base](changed-tests/0.4.0-base.md), [pacer](changed-tests/0.4.0-pacer.md), [recovery](changed-tests/0.4.0-recovery.md) and [sweep](changed-tests/0.4.0-sweep.md).
 Two step round a real cost: one more sync at a store's first cut, and a second snapshot that a resync can cost at the edge of a full disk.
 
@@ -22,5 +28,6 @@ The simulator never changes the lead unless it is asked to, whereas a daemon doe
 | It breaks the promise about 1% loss | The same, with loss | [U200](bugs/U200-a-little-loss-splits-a-pair-after-two-cuts.md) |
 
 `replay 770183 --lasting --with leads,impatience` failed at 37ce8e1d. A level pair named two bases for one copy, and one node lacked its own. The lead never changed in it. It passes at 87c8f946, presumably by timing.
+14036091 has since mended a failure with the same message.
 
 Read only: the batches of sends, U120's fix, the commit and its echo in one hand-over, and the stamp that is opened beside the sync. Each write in the ring holds its own file's lock, and the twins' guard.

@@ -9,3 +9,4 @@
 As strict. Both rows are still compared word for word.
 
 `hold::status_the_page_and_the_fleet_*` compares the end of such a row, and had been overlooked. It now expects `unset` there too.
+That was checked too, and is as strict.
