@@ -10,9 +10,9 @@ Later commits have not been through it.
 
 ## Changed tests
 
-Each change to a test or an oracle from 834031d7 to 37eb419f was read. The verdicts stand under the authors' accounts in [changed-tests](changed-tests/README.md).
-Some are looser in [base](changed-tests/0.4.0-base.md), [pacer](changed-tests/0.4.0-pacer.md), [recovery](changed-tests/0.4.0-recovery.md) and [sweep](changed-tests/0.4.0-sweep.md).
-Two step round a real cost: one more sync at a store's first cut, and a second snapshot that a resync can cost at the edge of a full disk.
+Each change to a test or an oracle from 834031d7 to 2ff2fdf5 was read. The verdicts stand under the authors' accounts in [changed-tests](changed-tests/README.md).
+Some are looser in [base](changed-tests/0.4.0-base.md), [pacer](changed-tests/0.4.0-pacer.md), [recovery](changed-tests/0.4.0-recovery.md), [signs-of-life](changed-tests/0.4.0-signs-of-life.md) and [sweep](changed-tests/0.4.0-sweep.md).
+Three step round a real cost: one more sync at a store's first cut, a fourth question to a guest's client, and a second snapshot that a resync can cost at the edge of a full disk.
 
 The simulator never changes the lead unless it is asked to, whereas a daemon does. So most incidents do not meet that change.
 

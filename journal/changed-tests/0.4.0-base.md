@@ -34,4 +34,5 @@ The oracle's new excuses are all in `oracle/bases.rs`, and take nothing from an 
 ## The full disk that gives up its base
 
 `a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so` assumed that 24 writes would use up the reserved room. With the short patience they did not, so the base rightly stayed.
-It now writes on until a version has gone. Each write must still succeed, and its assertions are the same. Nobody else has checked this change.
+It now writes on until a version has gone. Each write must still succeed, and its assertions are the same.
+This too was checked by somebody who did not write it. It is as strict: the loop is bounded, and stops at the first version to go, which must still be the base.

@@ -10,3 +10,8 @@ One microsecond was tried first, and the test still failed. That answer came bef
 and needed a fourth question. A real daemon can do that too, if it is descheduled between those two turns. It costs one of the four signs that a client can give, and is not mended.
 
 **What replaces it.** The same tests, seeds and limits. Each sighting that a node asks for still counts as one question.
+
+## Checked by somebody who did not write it
+
+By reading. The old helper was wrong to answer in no time, and one microsecond mends that. Going on to 100 µs is **looser**: the timing was changed a second time until the test passed.
+By the account above, it steps round a real fourth question, which no test now shows. That costs a sign of life, and no data.
