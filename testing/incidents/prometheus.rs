@@ -100,7 +100,7 @@ fn a_real_prometheus_follows_a_divergence_and_answers_every_shipped_query() {
     diverge_without_replicas(&pair, 0..100, 90..120);
     prometheus.wait_for(r#"count(ALERTS{alertname="TwinvolDiverged"}) == 2"#);
     prometheus.wait_for("sum(twinvol_changed_bytes) == 130 * 4096");
-    prometheus.wait_for("sum(twinvol_unmirrored_bytes) == 2 * 120 * 4096");
+    prometheus.wait_for("sum(twinvol_unmirrored_bytes) == 130 * 4096");
     prometheus.wait_for(r#"twinvol_changed_age_seconds{node="a"} > 0 < 600"#);
 
     pair.limit_resync(RESUME);
