@@ -60,6 +60,8 @@ struct Listed {
     node: String,
     uri: String,
     complete: bool,
+    #[serde(default)]
+    base_complete: bool,
     changed_blocks: u64,
     #[serde(default)]
     in_flight: bool,
@@ -298,7 +300,15 @@ impl Stage<'_> {
         let before = self.copy_ids(loser)?;
         NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
         // An older copy that a replaced disk lacks is fetched once the pair is level.
-        let copies_whole = self.list(0)?.iter().chain(&self.list(1)?).all(|copy| copy.complete);
+        let listed = [self.list(0)?, self.list(1)?];
+        let copies_whole = listed.iter().flatten().all(|copy| copy.complete);
+        // Nor does `resolve` wait for a base that only one node has whole.
+        let whole_bases = NODES.map(|node| {
+            let of_copies = listed[node].iter().filter(|it| it.base_complete).map(Listed::id);
+            let of_sides = self.depot.node(node).status()["base_complete"] == true;
+            (of_copies.collect::<HashSet<_>>(), of_sides)
+        });
+        let bases_level = whole_bases[0] == whole_bases[1];
         let (sent_before, in_flight_before) = (self.bytes_sent(), self.in_flight_copy_ids(0)?);
         let merge = self.resolve(winner, merge, "--keep-clients", last.went_back())?;
         // At once, since the command has returned. The round's record begins after these reads.
@@ -312,7 +322,8 @@ impl Stage<'_> {
         let is_new = |copy: &&Listed| copy.in_flight && !in_flight_before.contains(&copy.id());
         let set_aside: u64 =
             self.list_all(0)?.iter().filter(is_new).map(|it| it.changed_blocks).sum();
-        let moved_nothing = of_volume == 0 && (!copies_whole || of_copies <= set_aside * 4096);
+        let moved_nothing =
+            of_volume == 0 && (!copies_whole || !bases_level || of_copies <= set_aside * 4096);
         self.recorder.inspect(Promise::ResolveMovesNothing, moved_nothing, || {
             format!(
                 "{of_volume} bytes of the volume were sent, and {of_copies} of copies, with {set_aside} \
@@ -321,6 +332,9 @@ impl Stage<'_> {
         });
         if !copies_whole {
             self.reach("resolutions while an older copy was on one disk");
+        }
+        if !bases_level {
+            self.reach("resolutions while a base was on one disk");
         }
         let made = self
             .list(loser)?
