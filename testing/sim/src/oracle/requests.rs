@@ -324,8 +324,8 @@ impl Oracle {
         self.must_note(side, pieces.clone());
         let watched = &mut self.nodes[side];
         // A peer that lacks a sale cannot stand in for this disk, even if it was left for mere jitter.
-        if !is_guest && !claims.sharing && watched.link.is_none() && pieces.clone().next().is_some()
-        {
+        let is_apart = watched.link.is_none() || watched.link != watched.met_on;
+        if !is_guest && !claims.sharing && is_apart && pieces.clone().next().is_some() {
             watched.has_lone_sale.set(true, self.tick);
         }
         if is_guest {
