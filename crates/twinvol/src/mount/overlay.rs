@@ -24,6 +24,14 @@ use twinvol_store::{BLOCK_BYTES, offset_of};
 /// By this name a loop device is known to be one of ours.
 const FILE_NAME: &str = "twinvol-overlay";
 
+/// `mount -o loop` would first look at every loop device, and wait for any that hangs. A device that is
+/// detached while it is mounted goes with its mount. No signal may come between the steps.
+const MOUNT: &str = r#"trap '' HUP INT TERM
+PATH=$PATH:/usr/sbin:/sbin
+device=$(losetup --find --show --offset "$1" --sizelimit "$2" "$0")
+trap 'losetup --detach "$device"' EXIT
+mount --no-canonicalize -t "$3" -o "$4" "$device" "$5""#;
+
 pub(crate) struct Overlay(File);
 
 /// Where a file system may be.
@@ -119,17 +127,16 @@ impl Overlay {
     pub(crate) fn mount(&self, place: &Place, point: &Path) -> Result<()> {
         let (kind, bytes) = (self.file_system(place)?, &place.bytes);
         let options = format!(
-            "loop,offset={},sizelimit={},nodev,nosuid,noexec,nosymfollow,noatime,{}",
-            bytes.start,
-            bytes.end - bytes.start,
+            "nodev,nosuid,noexec,nosymfollow,noatime,{}",
             // Or it might fill the overlay with zeros, or be one that panics at an error.
             if kind == "xfs" { "nouuid" } else { "noinit_itable,errors=remount-ro" }
         );
         let (file, point) = (self.file(), std::path::absolute(point)?);
         let driver = if kind == "xfs" { "xfs" } else { "ext4" };
+        let [offset, size] = [bytes.start, bytes.end - bytes.start].map(|it| it.to_string());
         tool::run(
-            "mount",
-            ["--no-canonicalize", "-t", driver, "-o", &options, text(&file)?, text(&point)?],
+            "sh",
+            ["-ec", MOUNT, text(&file)?, &offset, &size, driver, &options, text(&point)?],
         )
         .with_context(|| format!("cannot mount the {kind} file system in {place}"))
         .map(drop)
