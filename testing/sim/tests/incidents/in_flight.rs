@@ -317,24 +317,25 @@ fn the_listing_says_whether_such_a_copy_is_on_one_disk_arriving_or_lost() {
     assert_eq!(Side::BOTH.map(|side| listing(&pair, side)), [(false, false, 1); 2]);
 }
 
-/// The quickest of many tries does not depend on what else the machine is doing.
-fn cost_of_a_turn(pair: &mut Pair) -> Duration {
-    pair.run_for(millis(3000));
-    let time = |_| {
+/// The quickest of many tries. The pairs take turns, so that what else the machine is doing slows both.
+fn costs_of_a_turn(mut pairs: [Pair; 2]) -> [Duration; 2] {
+    pairs.iter_mut().for_each(|pair| pair.run_for(millis(3000)));
+    let time = |pair: &mut Pair| {
         let began = std::time::Instant::now();
         pair.idle_turns(A, 1000);
         began.elapsed()
     };
-    (0..100).map(time).min().unwrap()
+    let tries = (0..100).map(|_| pairs.each_mut().map(time));
+    tries.reduce(|[a, b], [c, d]| [a.min(c), b.min(d)]).unwrap()
 }
 
 #[test]
 fn hundreds_of_such_copies_do_not_slow_a_turn() {
     let mut pair = filled_pair(12);
-    let before = cost_of_a_turn(&mut pair);
     (0..30).cycle().take(200).for_each(|block| _ = make_a_doubt_copy(&mut pair, block));
-    let after = cost_of_a_turn(&mut pair);
-    assert!(after < 4 * before, "{before:?}, and then {after:?}");
+    let [before, after] = costs_of_a_turn([filled_pair(12), pair]);
+    println!("{before:?}, and then {after:?}");
+    assert!(after < 4 * before);
 }
 
 #[test]
