@@ -18,7 +18,6 @@ A replica now starts from the base, so a divergence fetches only what the other 
 | `costs::a_flap_while_diverged_*`, `costs::with_whole_replicas_*`, `divergence::both_nodes_show_how_much_*`, and on real daemons `divergence::a_divergence_is_held_through_restarts_*` | Each exact count is smaller, by the blocks that only the fetching side had written | That is the gain |
 | `replicas::status_the_metrics_and_the_page_*` | The same. It overwrites 256 unfetched blocks in place of 768, so that 512 are still left to be shown | `a` now has 768 on one disk, and not 1,280 |
 | `fleet::the_endangered_come_first_*` | The diverged pair has exactly 25 blocks on one disk, and not 40. | One side wrote 10 blocks and the other 15. The other 15 were old data, which both bases now hold |
-| `fleet::the_endangered_come_first_*` | The diverged pair has exactly 25 blocks on one disk, and not 40. The check below was made before this change | One side wrote 10 blocks and the other 15. The other 15 were old data, which both bases now hold |
 | `prometheus::a_real_prometheus_*` | Likewise, exactly 130 blocks and not 240 | The sides wrote 100 and 30 |
 | `room::two_full_disks_*` | The volume has 48 blocks in place of 32, and all are overwritten | Both assert that the disks fill. With some seeds, the stores' spare room now took all 32 |
 
