@@ -99,7 +99,31 @@ The likely cause is that a mirrored write waits for three syncs on each node. Th
 
 ## 0.4.0 against 0.3.0
 
-[The benchmark](../docs/benchmark.md#this-release) has the method. The runs alternated, 0.3.0 first, and the CPUs waited under 1 s in each. A phase's cell is the p99 of pages / commits, in ms.
+    twinvol-bench cycle --traffic database --idle-blocks 0
+    twinvol-bench --fresh write-path --cases one,even,saturated --turns 3
+
+Each figure is the median (and the worst) of three runs, alternately with 0.3.0, on a 32-core AMD EPYC virtual machine that ran nothing else. Nothing was tuned.
+The cycle is lived-in, with a on the disk, b on tmpfs and the default split of 12 s. The disk had room for a log of only 8 GiB. In `write-path` both nodes and both memos share the disk.
+Every run finished, and every block read back right.
+
+| | 85c068c3 | 0.3.0 |
+|---|---|---|
+| The cycle's worst phase but for the two cuts and the kill: pages, p99, ms | 21 (92) | 68 (8,132) |
+| commits | 33 (84) | 89 (3,334) |
+| The worst of those three faults: pages | 727 (798) | 727 (8,180) |
+| Connected: pages | 11.9 (13.9) | 3.9 (13.0) |
+| In the resync | 12.6 (16.5) | 17.3 (27.0) |
+| Time to level after the split, s | 2.1 (2.2) | 4.1 (6.3) |
+| after a killed peer's restart | 14 (15) | 2 (2) |
+| One write in flight through the leader, p50, µs | 1,003 (1,005) | 1,147 (1,166) |
+| through the follower | 1,023 (1,050) | 1,118 (1,215) |
+| separated | 582 (598) | 706 (736) |
+| 15,000 even writes/s, p50, ms | 3.0 (3.1) | 3.5 (3.7) |
+| p99 | 6.1 (6.5) | 7.1 (8.0) |
+| Saturated, writes/s | 35,000 (32,400) | 29,800 (28,700) |
+| with b in memory | 47,200 (46,700) | 45,800 (45,300) |
+
+85c068c3's lived-in store was [still being converted](floor.md#two-faults-of-the-measurement). The runs alternated, 0.3.0 first, and the CPUs waited under 1 s in each. A phase's cell is the p99 of pages / commits, in ms.
 
 | | 85c068c3, first | second | third | 0.3.0, first | second | third |
 |---|---|---|---|---|---|---|

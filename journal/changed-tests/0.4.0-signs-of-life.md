@@ -13,5 +13,5 @@ and needed a fourth question. A real daemon can do that too, if it is deschedule
 
 ## Checked by somebody who did not write it
 
-By reading. The old helper was wrong to answer in no time, and one microsecond mends that. Going on to 100 µs is **looser**: the timing was changed a second time until the test passed.
+By reading. The old function was wrong to answer in no time, and one microsecond mends that. Going on to 100 µs is **looser**: the timing was changed a second time until the test passed.
 By the account above, it steps round a real fourth question, which no test now shows. That costs a sign of life, and no data.

@@ -10,3 +10,5 @@ It is a change of seed, but of a set-up that needs the fault K25 to occur. No se
 It is **looser** in one way: a seed that does not diverge is dropped with its writes still open, and nothing of it is settled or read.
 | `KNOWN` in `random.rs` | It names the one schedule that meets K43, and demands that it occurs. With this release's timing, seed 5000000000069 keeps every promise, and 5000000000130 meets that limit: A leaves a slow link, and its disk refuses every operation 4.6 ms later, before the two have met again. Which change moved it was not traced | That seed, with its exact message, in place of the other, which must now pass. The limit itself is not fixed |
 | The same | Seed 5000000000102 now meets that limit too: A leaves a slow link, and its disk fails 4.5 ms later, before any lone write is answered | A second entry, with its exact message. **This is looser:** two schedules are excused one needless error each, where one was. No data is lost in either |
+
+The change to `KNOWN` was checked by someone who did not write it. In the trace of 5000000000102, A's disk fails 4.5 ms after it has left a slow link, which is K43. It excuses two seeds where there was one.
