@@ -31,3 +31,8 @@ The simulator never changes the lead unless it is asked to, whereas a daemon doe
 14036091 has since mended a failure with the same message.
 
 Read only: the batches of sends, U120's fix, the commit and its echo in one hand-over, and the stamp that is opened beside the sync. Each write in the ring holds its own file's lock, and the twins' guard.
+
+## The last changes to tests
+
+Someone who wrote none of them read these too. The oracle's lone sale on a link that has yet to meet is right, by the trace of 13000000000144: the peer had not confirmed those two writes.
+The fleet's two rows are as strict. The drill's check 42 is **looser**: while a base is whole on one node only, it does not judge the bytes sent of copies.
