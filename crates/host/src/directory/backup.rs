@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
@@ -72,13 +72,9 @@ impl Directory {
         Ok(file)
     }
 
-    /// Each with its name in a backup.
+    /// Each with its name in a backup. The service's file is root's alone, and its fence command may have a password.
     pub fn files_to_back_up(&self) -> Vec<(&'static str, PathBuf)> {
         let own = [AUDIT_LOG, SETTINGS, NAMES[BackupFile::Settings as usize]];
-        let name = crate::system::service::unit(&self.path).and(self.path.file_name());
-        let service =
-            name.map(|it| Path::new("/etc/twinvol").join(it).with_added_extension("json"));
-        let own = own.into_iter().map(|name| (name, self.path.join(name)));
-        own.chain(service.map(|path| ("service.json", path))).collect()
+        own.into_iter().map(|name| (name, self.path.join(name))).collect()
     }
 }
