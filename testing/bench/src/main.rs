@@ -18,9 +18,11 @@ mod power;
 mod report;
 mod setup;
 mod targets;
+mod trace;
 mod yardsticks;
 
 use std::cell::RefCell;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -59,11 +61,14 @@ struct Cli {
     /// TOML to merge into both nodes' configuration
     #[arg(long, global = true)]
     config: Vec<String>,
+    /// Has the nodes trace each write, so that `cycle` and `full` show where the time goes
+    #[arg(long, global = true)]
+    trace: bool,
     #[command(flatten)]
     company: company::Args,
     #[command(flatten)]
     volume: setup::Volume,
-    /// Where plots, the last pair's logs, report.md and report.json go
+    /// Where plots, the last pair's logs, report.md, report.json and any failure.txt go
     #[arg(long, global = true, default_value = "out/bench")]
     out: PathBuf,
     /// Why other binaries than the first did not finish a part.
@@ -115,6 +120,7 @@ enum Part {
     Load(parts::load::Args),
 }
 
+const FAILURE: &str = "failure.txt";
 const UNMARKED: &str = "unmarked";
 
 /// A part's arguments when none are given.
@@ -131,6 +137,7 @@ impl Cli {
             dirs: [self.dir.clone(), self.dir_b.clone().unwrap_or(self.dir.clone())],
             in_memory: self.in_memory.iter().map(|it| it.side()).collect(),
             config: self.config.clone(),
+            traces: self.trace,
             company: self.company.clone(),
             volume: self.volume.clone(),
             out: self.out.clone(),
@@ -254,10 +261,24 @@ impl Cli {
     }
 }
 
+fn keep_failure(file: &Path, why: impl std::fmt::Display) {
+    let file = std::fs::File::options().create(true).append(true).open(file);
+    let _it_is_printed_too = file.and_then(|mut it| writeln!(it, "{why}"));
+}
+
 fn main() -> ExitCode {
-    match Cli::parse().measure() {
+    let cli = Cli::parse();
+    let (file, print) = (cli.out.join(FAILURE), std::panic::take_hook());
+    let _there_was_none = std::fs::remove_file(&file);
+    // A panic aborts, so there is no report, and a script may have kept only the end of the output.
+    std::panic::set_hook(Box::new(move |panic| {
+        keep_failure(&file, panic);
+        print(panic);
+    }));
+    match cli.measure() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            keep_failure(&cli.out.join(FAILURE), format_args!("{error:#}"));
             eprintln!("twinvol-bench: {error:#}");
             ExitCode::FAILURE
         }

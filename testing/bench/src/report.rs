@@ -106,6 +106,11 @@ impl Sheet<'_> {
         }
     }
 
+    /// Another table of the same run.
+    pub(crate) fn beside(&mut self, title: &str) -> Sheet<'_> {
+        self.report.sheet(&self.subject, &format!("{}: {title}", self.table))
+    }
+
     pub(crate) fn put(&mut self, row: &str, measure: Measure, value: f64) {
         self.push(Some(row), measure, value);
     }

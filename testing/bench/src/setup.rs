@@ -1,5 +1,6 @@
 //! What every part needs: a fresh pair, and ways to watch it from outside.
 
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -12,10 +13,11 @@ use twinvol_rig::{Node, Pair, Side};
 use twinvol_store::disk::File;
 
 use crate::company::{self, Company};
-use crate::load::{BLOCK_BYTES, Endpoint, Load, Spec, now};
+use crate::load::{BLOCK_BYTES, Endpoint, Load, Record, Spec, now};
 use crate::memo_disk::MemoDisk;
 use crate::memory_disk::MemoryDisk;
 use crate::report::{CORES, CPU, DISK_BYTES, SYNCS, Sheet};
+use crate::trace::Traces;
 
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
 pub(crate) const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
@@ -99,6 +101,7 @@ pub(crate) struct Subject {
     /// These have a disk in memory instead.
     pub in_memory: Vec<Side>,
     pub config: Vec<String>,
+    pub traces: bool,
     pub company: company::Args,
     pub volume: Volume,
     /// For plots and logs.
@@ -116,6 +119,7 @@ pub(crate) struct Depot {
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
     _memory_disks: Vec<MemoryDisk>,
+    traces: Option<TempDir>,
     out: PathBuf,
 }
 
@@ -186,7 +190,12 @@ impl Subject {
             builder = builder.dir(side, dir);
         }
         builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
-        let pair = if self.company.monitored { builder.http() } else { builder }.init();
+        let mut pair = if self.company.monitored { builder.http() } else { builder }.init();
+        let traces = self.traces.then(|| scratch(MemoryDisk::place(), 0)).transpose()?;
+        for node in [&mut pair.a, &mut pair.b] {
+            let variable = |dir: &TempDir| (twinvol_daemon::trace::VARIABLE, dir.path().to_owned());
+            node.environment.extend(traces.as_ref().map(variable));
+        }
         // Debian's congestion control, whatever this machine has. BBR's timers are dear in a guest.
         pair.link().route_with("congctl cubic");
         let supervisor = ("NOTIFY_SOCKET", pair.scratch().join("notify"));
@@ -200,6 +209,7 @@ impl Subject {
             warm_places: None,
             _dirs: dirs,
             _memory_disks: memory_disks,
+            traces,
             out: self.out.clone(),
         })
     }
@@ -209,6 +219,21 @@ impl Depot {
     /// Keeps a load to the places for which a lived-in volume has real slots.
     pub(crate) fn fit(&self, spec: Spec) -> Spec {
         self.warm_places.into_iter().fold(spec, Spec::cycling)
+    }
+
+    /// With `--trace`: where the time went in each phase of that load.
+    pub(crate) fn explain(
+        &self,
+        writer: Side,
+        phases: &[(&str, Range<Duration>)],
+        record: &Record,
+        sheet: &mut Sheet,
+    ) -> Result<()> {
+        if let Some(dir) = &self.traces {
+            let names = [writer, writer.other()].map(Side::name);
+            Traces::read(dir.path(), names)?.report(phases, record, sheet);
+        }
+        Ok(())
     }
 
     pub(crate) fn free_bytes(&self) -> Result<[u64; 2]> {

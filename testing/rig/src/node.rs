@@ -37,6 +37,8 @@ pub struct Settings {
 #[derive(Debug)]
 pub struct Node {
     pub settings: Settings,
+    /// For each run of its daemon.
+    pub environment: Vec<(&'static str, PathBuf)>,
     daemon: Mutex<Option<Process>>,
 }
 
@@ -49,7 +51,7 @@ impl Drop for Node {
 /// Setting up, and commands.
 impl Node {
     pub fn new(settings: Settings) -> Node {
-        Node { settings, daemon: Mutex::new(None) }
+        Node { settings, environment: Vec::new(), daemon: Mutex::new(None) }
     }
 
     /// Runs `twinvol init`, applies the configuration, and returns the public key.
@@ -176,7 +178,10 @@ impl Node {
             file.expect("the log can be opened")
         };
         let mut command = self.twinvol("serve");
-        command.envs(environment.iter().cloned()).stdout(log()).stderr(log());
+        command
+            .envs(self.environment.iter().chain(environment).cloned())
+            .stdout(log())
+            .stderr(log());
         *self.daemon() = Some(Process::spawn(command));
     }
 

@@ -97,7 +97,9 @@ impl DataDisk {
             if outcome.is_err() && self.damage_before_errors.is_none() {
                 self.damage_before_errors = Some(Damage::seen_by(&node.status()));
             }
-            node.handle(now, Event::Disk { id, outcome });
+            let event = Event::Disk { id, outcome };
+            crate::trace::event(&event);
+            node.handle(now, event);
             has_news = true;
         });
         has_news

@@ -48,7 +48,7 @@ use super::ports::Ports;
 use super::resync_rate::ResyncRate;
 use super::scrub::ScrubSaver;
 use super::waiter::Waiter;
-use super::{notices, token};
+use super::{notices, token, trace};
 use crate::link::key_check::Written;
 use crate::service::ServiceDriver;
 
@@ -196,6 +196,7 @@ impl EventLoop {
 
     /// Returns how far the scrub has come.
     pub(super) fn run(mut self) -> Result<ScrubProgress> {
+        trace::start(&self.node.identity().node)?;
         let mut deadline = Duration::ZERO;
         loop {
             let timeout = deadline.saturating_sub(self.now());
@@ -204,6 +205,7 @@ impl EventLoop {
             let now = gathered.context("cannot wait for events")?;
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
+            trace::end_turn();
             let is_done = self.stop.is_stopped() && self.has_said_farewell();
             match self.stop.next(now, is_done)? {
                 Next::Turn(until) => deadline = deadline.min(until),
@@ -245,6 +247,7 @@ impl EventLoop {
     /// Gives the node all that has arrived. Returns the turn's time, which is from before the link
     /// was read, so that the node's timers never run ahead of what has been heard.
     fn gather(&mut self) -> io::Result<Duration> {
+        trace::begin_turn();
         self.note_readiness();
         let start = self.now();
         self.clients.receive(start, &self.node, self.poll.registry(), &mut self.scratch);
@@ -268,6 +271,7 @@ impl EventLoop {
         self.observers.hear_from_log(now, &mut self.node, self.stop.is_stopped());
         self.take_calls(now);
         while let Some(event) = self.memo.next_event() {
+            trace::event(&event);
             self.node.handle(now, event);
         }
         if let Some(space) = self.disk.gauge.reading() {
@@ -380,6 +384,7 @@ impl EventLoop {
     }
 
     fn route_effects(&mut self, now: Duration) {
+        trace::look(&self.node, &self.effects);
         let mut effects = std::mem::take(&mut self.effects);
         effects.drain(..).for_each(|effect| self.route(now, effect));
         self.effects = effects;
@@ -431,6 +436,7 @@ impl EventLoop {
         self.next_tidy = now + TIDY_INTERVAL;
         self.node.set_wall_clock(self.now(), units::unix_time());
         self.clients.tidy(now);
+        trace::flush();
         self.disk.drive.shrink();
         if self.disk.gauge.meter.is_stuck() {
             DataDisk::probe(&mut self.node, self.stop.is_running());

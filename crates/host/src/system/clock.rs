@@ -13,6 +13,10 @@ impl Moment {
         Moment(Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default())
     }
 
+    pub fn since_boot(self) -> Duration {
+        self.0
+    }
+
     pub fn elapsed(self) -> Duration {
         Moment::now().0.saturating_sub(self.0)
     }

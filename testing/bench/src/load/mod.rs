@@ -20,7 +20,7 @@ use database::{COMMIT_SHARE, LOG_PLACES, Log, PAGE_PLACES, PLACE_BLOCKS, Pages};
 use lane::{Quota, Sink, Source, Stop};
 use pattern::Places;
 pub(crate) use pattern::{Pattern, scatter};
-pub(crate) use record::{COMMITS, Latency, Record};
+pub(crate) use record::{COMMITS, Latency, Record, Timed};
 
 /// A database lies in so many blocks at the start of the volume.
 pub(crate) const DATABASE_BLOCKS: u64 = (PAGE_PLACES + LOG_PLACES) * PLACE_BLOCKS as u64;

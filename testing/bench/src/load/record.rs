@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 use std::time::Duration;
 
-use twinvol_load::{Exchange, Ledger, Tag};
+use twinvol_load::{BLOCK_BYTES, Exchange, Ledger, Tag};
 
 pub(crate) const COMMITS: &str = "commits";
 const READS: &str = "reads";
@@ -22,6 +22,15 @@ struct Sample {
     due_subsec_nanos: u32,
     latency_micros: u32,
     late_micros: u32,
+    block: u32,
+}
+
+/// One request, with the low bytes of its first block's number.
+pub(crate) struct Timed {
+    pub due: Duration,
+    pub sent: Duration,
+    pub ended: Duration,
+    pub block: u32,
 }
 
 #[derive(Default)]
@@ -83,11 +92,14 @@ impl Record {
         if remember {
             self.ledger.note(&exchange);
         }
-        let Exchange { note, sent, ended, .. } = exchange;
+        let Exchange { note, sent, ended, job, .. } = exchange;
+        #[expect(clippy::cast_possible_truncation, reason = "the low bytes tell requests apart")]
+        let block = (job.offset / BLOCK_BYTES as u64) as u32;
+        let timed = |due| Timed { due, sent, ended, block };
         match note {
-            Due::Commits(all) => all.into_iter().for_each(|due| self.commits.add(due, sent, ended)),
-            Due::Read(due, _) => self.reads.add(due, sent, ended),
-            Due::Request(due) => self.requests.add(due, sent, ended),
+            Due::Commits(all) => all.into_iter().for_each(|due| self.commits.add(timed(due))),
+            Due::Read(due, _) => self.reads.add(timed(due)),
+            Due::Request(due) => self.requests.add(timed(due)),
         }
     }
 
@@ -113,19 +125,23 @@ impl Record {
 
     /// The latencies of several loads, as if they had been one.
     pub(crate) fn merged(records: Vec<Record>) -> Record {
-        let mut all = Timings::default();
-        for Record { requests: Timings { seconds, span }, .. } in records {
-            all.seconds.resize_with(all.seconds.len().max(seconds.len()), Vec::new);
-            all.seconds.iter_mut().zip(seconds).for_each(|(all, more)| all.extend(more));
-            let spans = all.span.into_iter().chain(span);
-            all.span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        }
-        Record { requests: all, ..Record::default() }
+        let mut all = Record::default();
+        records.into_iter().for_each(|it| all.time_too(it));
+        all
+    }
+
+    /// Adds that load's latencies to this one's.
+    pub(crate) fn time_too(&mut self, other: Record) {
+        let (all, Timings { seconds, span }) = (&mut self.requests, other.requests);
+        all.seconds.resize_with(all.seconds.len().max(seconds.len()), Vec::new);
+        all.seconds.iter_mut().zip(seconds).for_each(|(all, more)| all.extend(more));
+        let spans = all.span.take().into_iter().chain(span);
+        all.span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
     }
 }
 
 impl Timings {
-    fn add(&mut self, due: Duration, sent: Duration, answered: Duration) {
+    fn add(&mut self, Timed { due, sent, ended: answered, block }: Timed) {
         let since_due =
             |time: Duration| time.saturating_sub(due).as_micros().try_into().unwrap_or(u32::MAX);
         if self.seconds.len() <= second(due) {
@@ -135,6 +151,7 @@ impl Timings {
             due_subsec_nanos: due.subsec_nanos(),
             latency_micros: since_due(answered),
             late_micros: since_due(sent),
+            block,
         });
         let span = self.span.get_or_insert(due..answered);
         *span = span.start.min(due)..span.end.max(answered);
@@ -147,6 +164,19 @@ impl Timings {
             let dated =
                 samples.iter().map(move |it| (Duration::new(second, it.due_subsec_nanos), it));
             dated.filter(move |(due, _)| window.contains(due))
+        })
+    }
+
+    /// Those that were due in `window`.
+    pub(crate) fn each(&self, window: Range<Duration>) -> impl Iterator<Item = Timed> {
+        self.due_in(window).map(|(due, it)| {
+            let after = |micros: u32| due + Duration::from_micros(micros.into());
+            Timed {
+                due,
+                sent: after(it.late_micros),
+                ended: after(it.latency_micros),
+                block: it.block,
+            }
         })
     }
 
@@ -218,7 +248,7 @@ mod tests {
         let mut record = Timings::default();
         for due in 0..3000 {
             let sent = if (1500..2000).contains(&due) { ms(2000) } else { ms(due) };
-            record.add(ms(due), sent, sent + ms(1));
+            record.add(Timed { due: ms(due), sent, ended: sent + ms(1), block: 0 });
         }
         let during = record.latency(ms(1500)..ms(2000));
         assert_eq!((during.count, during.p50, during.max), (500, 251_000.0, 501_000.0));

@@ -191,6 +191,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let record = cycle.load.finish()?;
 
     cycle.phases.report(&record, sheet);
+    depot.explain(side, &cycle.phases.windows(), &record, sheet)?;
     let title = format!("Latency of {} durable writes a second, {variant}", args.rate);
     let file =
         subject.out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));

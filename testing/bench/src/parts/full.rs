@@ -1,5 +1,5 @@
 //! The case that twinvol is sized for: a 20-minute split at 15,000 writes a second, first with one side
-//! writing and then with both. The split's blocks are written as fast as the node takes them.
+//! writing and then with both. Unless it is `--paced`, the split's blocks are written as fast as the node takes them.
 //!
 //! Where the disk cannot hold them all, the rest are write-zeroes. Those are marked, exchanged and
 //! resynced like any change, but carry no data and need no map entry, and reading them back proves
@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use twinvol_rig::{Node, PATIENCE, Side};
+use twinvol_rig::{Node, PATIENCE, Side, join};
 
 use super::cycle::RESOLVE_MOVED;
 use super::phase;
-use crate::forged::{FULL_SPLIT_BLOCKS, on_both};
-use crate::load::{Action, Endpoint, Pattern, Spec, Tag, check, now, scatter};
+use crate::forged::FULL_SPLIT_BLOCKS;
+use crate::load::{Action, Endpoint, Pattern, Record, Spec, Tag, check, now, scatter};
 use crate::power::Power;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
@@ -51,6 +51,9 @@ pub(crate) struct Args {
     /// Those disks keep each of the load's blocks in eight bytes, so that all can be real. The times then mean little
     #[arg(long, requires = "power")]
     pub compact: bool,
+    /// Write the split at that rate too, which at full size takes its 20 minutes
+    #[arg(long)]
+    pub paced: bool,
     /// Writes a second during the resync
     #[arg(long, default_value_t = DEPOT_RATE)]
     pub rate: u32,
@@ -64,27 +67,33 @@ struct Changes {
     real: Range<u64>,
     zeros: Range<u64>,
     tag: Tag,
+    spec: Spec,
 }
 
 impl Changes {
     fn new(args: &Args, first: u64) -> Changes {
         let real = first..first + args.real.min(args.blocks);
-        Changes { zeros: real.end..first + args.blocks, real, tag: Tag::fresh() }
+        let spec = if args.paced { Spec::per_second(args.rate) } else { Spec::in_flight(4, 128) };
+        Changes { zeros: real.end..first + args.blocks, real, tag: Tag::fresh(), spec }
     }
 
     /// The first or the second half of them.
-    fn write(&self, node: &Node, half: usize) -> Result<()> {
+    fn write(&self, node: &Node, half: usize) -> Result<Record> {
+        let mut records = Vec::new();
         for (&Range { start, end }, tag) in [(&self.real, self.tag), (&self.zeros, Tag::ZEROS)] {
             let places = [start..start.midpoint(end), start.midpoint(end)..end][half].clone();
-            let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places));
-            spec.action(Action::WriteTagged(tag)).run_to_end(&Endpoint::volume_of(node))?;
+            let spec = self.spec.clone().pattern(Pattern::Scattered(places));
+            records.push(
+                spec.action(Action::WriteTagged(tag)).run_to_end(&Endpoint::volume_of(node))?,
+            );
         }
         let (marked, wrote) = (node.count("changed_blocks"), self.zeros.end - self.real.start);
         ensure!(
             half == 0 || marked == wrote,
             "{wrote} blocks were written, but {marked} are marked"
         );
-        Ok(())
+        eprintln!("{:4} s: {} has marked {marked} blocks", now().as_secs(), node.settings.name);
+        Ok(Record::merged(records))
     }
 
     /// What these places hold in a volume that has only these changes.
@@ -131,7 +140,8 @@ fn foreground(args: &Args) -> Spec {
 fn one_side_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> Result<()> {
     let (source, target, changes) = (&depot.pair.a, &depot.pair.b, Changes::new(args, 0));
     let endpoint = Endpoint::volume_of(source);
-    (0..2).try_for_each(|half| changes.write(source, half))?;
+    let split = Record::merged(vec![changes.write(source, 0)?, changes.write(source, 1)?]);
+    let split_at = split.span();
     sheet.key(RSS, depot.peak_rss_mib());
 
     let crashed_at = now();
@@ -154,16 +164,18 @@ fn one_side_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) 
     power.fail(&depot.pair, &[Side::B])?;
     depot.reach("connected", Some(&load));
     let level_at = now();
-    let record = load.finish()?;
+    let mut record = load.finish()?;
+    record.time_too(split);
 
-    for (row, window) in [
+    let phases = [
+        ("split", split_at),
         ("apart", apart_at..healed_at),
         ("meeting", healed_at..met_at),
         ("first half", met_at..killed_at),
         ("target's crash and second half", killed_at..level_at),
-    ] {
-        phase(row, window, &record, sheet);
-    }
+        ("whole resync", healed_at..level_at),
+    ];
+    report_phases(depot, &phases, &record, sheet)?;
     sheet.key(MEETING_STALL, record.latency(healed_at..met_at + FOREWARNING).max / 1e3);
     sheet.key(Higher("blocks missing just before the crash"), missing as f64);
     sheet.key(Lower("real data changed in the split, MiB"), mib(bytes_of(changes.real.end)));
@@ -186,18 +198,23 @@ fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> R
     let winner = Changes::new(args, 0);
     let loser = Changes::new(args, args.blocks - args.blocks / 100);
     let all = 0..loser.zeros.end;
-    let write =
-        |half| on_both(|side| [&winner, &loser][side.index()].write(depot.pair.node(side), half));
-    write(0)?;
+    let write = |half| {
+        thread::scope(|scope| {
+            let losers = scope.spawn(|| loser.write(&depot.pair.b, half));
+            let winners = winner.write(&depot.pair.a, half);
+            join(losers).and(winners)
+        })
+    };
+    let first_half = write(0)?;
     power.fail(&depot.pair, &Side::BOTH)?;
-    write(1)?;
-    let first_healed_at = now();
+    let second_half = write(1)?;
+    let (spans, first_healed_at) = ([first_half.span(), second_half.span()], now());
+    let load = foreground(args).start(&Endpoint::volume_of(&depot.pair.a))?;
     depot.pair.link().heal();
     depot.reach("diverged", None);
-    // A replica misses both sides' blocks, and fetches the peer's first.
-    let missing = depot.reach_halfway(Side::B, 3 * args.blocks);
+    let missing = depot.reach_halfway(Side::B, args.blocks);
     sheet.key(Higher("blocks missing just before the crash"), missing as f64);
-    let rss = depot.peak_rss_mib();
+    let (rss, first_load) = (depot.peak_rss_mib(), load.finish()?);
     depot.pair.link().cut();
     power.fail(&depot.pair, &Side::BOTH)?;
     check("the first read", &Endpoint::volume_of(&depot.pair.a), winner.contents(0..1))?;
@@ -215,17 +232,24 @@ fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> R
     let resolved_at = now();
     depot.reach("connected", Some(&load));
     let level_at = now();
-    let record = load.finish()?;
+    let mut record = load.finish()?;
+    let fetching = first_load.span();
+    let earlier = Vec::from_iter(first_load.contents().filter(|it| !record.has_written(it.0)));
+    record.time_too(Record::merged(vec![first_half, second_half, first_load]));
 
-    for (row, window) in [
+    let [first_half, second_half] = spans;
+    let phases = [
+        ("split, first half", first_half),
+        ("split, second half", second_half),
+        ("fetch until the crash", fetching),
         ("meeting", healed_at..judged_at),
         ("diff command", judged_at..compared_at),
         ("fetch replicas", compared_at..whole_at),
         ("resolve command", whole_at..resolved_at),
         ("until level", resolved_at..level_at),
-    ] {
-        phase(row, window, &record, sheet);
-    }
+        ("whole fetch", first_healed_at..whole_at),
+    ];
+    report_phases(depot, &phases, &record, sheet)?;
     sheet.key(RESOLVE_MOVED, mib(depot.moved_bytes() - moved));
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib().max(rss));
     report_level(args, level_at - first_healed_at, sheet);
@@ -234,12 +258,24 @@ fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> R
     for node in depot.pair.nodes() {
         let name = &node.settings.name;
         let volume = winner.contents(all.clone()).chain(record.contents());
+        let volume = volume.chain(earlier.iter().copied());
         checked += check(&format!("{name}'s volume"), &Endpoint::volume_of(node), volume)?;
         let copy = loser.contents(all.clone());
         checked += check(&format!("the copy on {name}"), &copy_on(node)?, copy)?;
     }
     sheet.key(Higher("blocks read back and right"), checked as f64);
     Ok(())
+}
+
+fn report_phases(
+    depot: &Depot,
+    phases: &[(&str, Range<Duration>)],
+    record: &Record,
+    sheet: &mut Sheet,
+) -> Result<()> {
+    eprintln!("{:4} s: level", now().as_secs());
+    phases.iter().for_each(|(row, window)| phase(row, window.clone(), record, sheet));
+    depot.explain(Side::A, phases, record, sheet)
 }
 
 fn report_level(args: &Args, to_level: Duration, sheet: &mut Sheet) {
