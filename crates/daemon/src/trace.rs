@@ -73,7 +73,6 @@ struct Recorder {
 }
 
 impl Recorder {
-    #[expect(clippy::cast_possible_truncation, reason = "the low bytes tell values apart")]
     fn put(&mut self, at: Duration, step: u8, value: u64) {
         let record = (u128::from(value) << 64) | (at.as_nanos() << 8) | u128::from(step);
         let _a_trace_may_end_early = self.file.write_all(&record.to_le_bytes()[..RECORD_BYTES]);

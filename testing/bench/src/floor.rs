@@ -1,6 +1,7 @@
 //! Runs a load on the floor, on the same disks as a pair's nodes.
 
-use std::path::PathBuf;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,17 +22,45 @@ pub(crate) enum Syncs {
     Two,
 }
 
+#[derive(clap::Args, Clone, Debug)]
+pub(crate) struct Args {
+    /// For NBD clients, or on the follower for its leader
+    #[arg(long)]
+    listen: SocketAddr,
+    /// Lead this follower, which must be listening
+    #[arg(long)]
+    follower: Option<SocketAddr>,
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+}
+
+/// One node with two syncs, for `load`.
+pub(crate) fn serve(args: &Args, dir: &Path) -> Result<()> {
+    let dir = prewritten(dir)?;
+    let listener = TcpListener::bind(args.listen)?;
+    let _floor = Floor::start_one(&files(&dir, Syncs::Two), listener, args.follower)?;
+    std::thread::sleep(Duration::from_secs(args.seconds));
+    Ok(())
+}
+
+fn prewritten(dir: &Path) -> Result<TempDir> {
+    let dir = scratch(dir, 2 * LOG_BYTES)?;
+    prewrite(&dir.path().join("log"), LOG_BYTES);
+    prewrite(&dir.path().join("memo"), 1 << 20);
+    Ok(dir)
+}
+
+fn files(dir: &TempDir, syncs: Syncs) -> Files {
+    let memo = (syncs == Syncs::Two).then(|| dir.path().join("memo"));
+    Files { log: dir.path().join("log"), memo }
+}
+
 /// Each node's pre-written files.
 pub(crate) struct Disks([TempDir; 2]);
 
 impl Disks {
     pub(crate) fn new([a, b]: &[PathBuf; 2]) -> Result<Disks> {
-        let dirs = [scratch(a, 2 * LOG_BYTES)?, scratch(b, 2 * LOG_BYTES)?];
-        for dir in &dirs {
-            prewrite(&dir.path().join("log"), LOG_BYTES);
-            prewrite(&dir.path().join("memo"), 1 << 20);
-        }
-        Ok(Disks(dirs))
+        Ok(Disks([prewritten(a)?, prewritten(b)?]))
     }
 
     pub(crate) fn run(
@@ -41,10 +70,7 @@ impl Disks {
         syncs: Syncs,
         is_alone: bool,
     ) -> Result<Record> {
-        let [leader, follower] = self.0.each_ref().map(|dir| Files {
-            log: dir.path().join("log"),
-            memo: (syncs == Syncs::Two).then(|| dir.path().join("memo")),
-        });
+        let [leader, follower] = self.0.each_ref().map(|dir| files(dir, syncs));
         let floor = Floor::start(&leader, (!is_alone).then_some(&follower))?;
         let endpoint = Endpoint::at(Address::Tcp(floor.address.to_string()).export(""));
         let record = spec.run_for(&endpoint, time)?;

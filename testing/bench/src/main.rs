@@ -37,7 +37,7 @@ use parts::{
 use report::Report;
 use setup::Subject;
 
-/// Measures twinvol from outside. All but `peers` and `load` need root, to cut links.
+/// Measures twinvol from outside. All but `peers`, `load` and `floor` need root, to cut links.
 #[derive(Parser)]
 struct Cli {
     #[command(subcommand)]
@@ -118,6 +118,8 @@ enum Part {
     Snapshots(parts::snapshots::Args),
     /// Only the load, against any NBD servers, with a line for each second
     Load(parts::load::Args),
+    /// Only one node of the floor, for a pair on two machines
+    Floor(floor::Args),
 }
 
 const FAILURE: &str = "failure.txt";
@@ -191,6 +193,7 @@ impl Cli {
                 self.each("snapshots", |s| parts::snapshots::run(args, s, report))
             }
             Part::Forge(args) => forged::run(args),
+            Part::Floor(args) => floor::serve(args, &self.dir),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {
                 self.subjects()?;

@@ -2,6 +2,7 @@
 //! which forget what was not flushed.
 
 use std::process::Child;
+use std::sync::OnceLock;
 
 use anyhow::Result;
 use tempfile::TempDir;
@@ -13,13 +14,18 @@ use crate::setup::{FOREWARNING, Subject};
 
 /// It must outlive the pair.
 #[derive(Default)]
-pub(crate) struct Power(Option<([Disk; 2], TempDir, Child)>);
+pub(crate) struct Power(Option<([Disk; 2], TempDir)>);
 
 impl Power {
     /// Moves the subject to two disks of that size which can lose it. Their images are where it was.
     /// `is_compact`: they take next to no room for the load's blocks.
     pub(crate) fn supply(subject: &mut Subject, bytes: u64, is_compact: bool) -> Result<Power> {
-        let (keeper, mounts) = (make_mounts_private()?, tempfile::tempdir()?);
+        // Only once, since the rig's thread that starts the daemons would stay in the first namespace.
+        static KEEPER: OnceLock<Child> = OnceLock::new();
+        if KEEPER.get().is_none() {
+            let _this_is_the_only_thread_here = KEEPER.set(make_mounts_private()?);
+        }
+        let mounts = tempfile::tempdir()?;
         let [a, b] = Side::BOTH.map(|side| {
             let dir = &mut subject.dirs[side.index()];
             std::fs::create_dir_all(&dir)?;
@@ -28,7 +34,7 @@ impl Power {
             let disk = Disk::with_size(FileSystem::Ext4, dir, dir.with_extension("img"), bytes)?;
             disk.keep_in(image, is_compact.then(Content::of_this_process)).map(|()| disk)
         });
-        Ok(Power(Some(([a?, b?], mounts, keeper))))
+        Ok(Power(Some(([a?, b?], mounts))))
     }
 
     /// Returns when they run again.

@@ -106,6 +106,11 @@ impl Sheet<'_> {
         }
     }
 
+    /// All figures so far, for a run that has long to go.
+    pub(crate) fn show(&self) {
+        eprint!("{}", self.report.render());
+    }
+
     /// Another table of the same run.
     pub(crate) fn beside(&mut self, title: &str) -> Sheet<'_> {
         self.report.sheet(&self.subject, &format!("{}: {title}", self.table))

@@ -48,6 +48,24 @@ impl Floor {
             nodes.push(Node::new(Log::open(files)?, None, Some(listener.accept()?.0))?);
         }
         nodes.push(Node::new(Log::open(leader)?, Some(listener), link)?);
+        Ok(Floor::run(address, nodes))
+    }
+
+    /// One node of a pair on two machines. The follower comes first, and its `listener` is for the leader.
+    pub fn start_one(
+        files: &Files,
+        listener: TcpListener,
+        follower: Option<SocketAddr>,
+    ) -> io::Result<Floor> {
+        let (address, log) = (listener.local_addr()?, Log::open(files)?);
+        let node = match follower {
+            Some(follower) => Node::new(log, Some(listener), Some(TcpStream::connect(follower)?))?,
+            None => Node::new(log, None, Some(listener.accept()?.0))?,
+        };
+        Ok(Floor::run(address, vec![node]))
+    }
+
+    fn run(address: SocketAddr, nodes: Vec<Node>) -> Floor {
         let stop = Arc::new(AtomicBool::new(false));
         let spawn = |mut node: Node| {
             let stop = stop.clone();
@@ -58,7 +76,7 @@ impl Floor {
             })
         };
         let threads = nodes.into_iter().map(spawn).collect();
-        Ok(Floor { address, stop, threads })
+        Floor { address, stop, threads }
     }
 }
 

@@ -275,7 +275,9 @@ fn report_phases(
 ) -> Result<()> {
     eprintln!("{:4} s: level", now().as_secs());
     phases.iter().for_each(|(row, window)| phase(row, window.clone(), record, sheet));
-    depot.explain(Side::A, phases, record, sheet)
+    depot.explain(Side::A, phases, record, sheet)?;
+    sheet.show();
+    Ok(())
 }
 
 fn report_level(args: &Args, to_level: Duration, sheet: &mut Sheet) {

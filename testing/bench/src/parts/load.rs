@@ -1,17 +1,19 @@
 //! The load generator alone, for nodes on other machines, where someone else makes the faults.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use twinvol_rig::nbd::Uri;
 
-use super::{Traffic, seconds};
+use super::{Traffic, phase, seconds};
 use crate::load::{Endpoint, Latency, Pattern, Record, Spec, check, now};
 use crate::plot;
 use crate::report::Measure::{Higher, Lower};
 use crate::report::{RATE, Report};
 use crate::setup::DEPOT_RATE;
+use crate::trace::Traces;
 
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Args {
@@ -39,6 +41,12 @@ pub(crate) struct Args {
     /// Plot the first URI's latency over time into this SVG file
     #[arg(long)]
     plot: Option<PathBuf>,
+    /// Report the first URI by phase. This file is read afterwards, and has a line for each: its Unix time, and its name
+    #[arg(long, value_name = "FILE")]
+    phases: Option<PathBuf>,
+    /// The `$TWINVOL_TRACE` of the first URI's node, which is on this machine, and its name
+    #[arg(long, value_name = "DIR/NODE", requires = "phases")]
+    traced: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
@@ -72,6 +80,16 @@ pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
             sheet.latency(&row, timings.overall());
         }
     }
+    if let Some(file) = &args.phases {
+        let text = std::fs::read_to_string(file)?;
+        let phases = windows(&text, records[0].span().end)?;
+        phases.iter().for_each(|(row, window)| phase(row, window.clone(), &records[0], sheet));
+        if let Some(path) = &args.traced {
+            let node =
+                path.file_name().and_then(|it| it.to_str()).context("--traced names no node")?;
+            Traces::read(&path.with_file_name(""), [node, ""])?.report(&phases, &records[0], sheet);
+        }
+    }
     if let Some(file) = &args.plot {
         std::fs::write(file, plot::latency_over_time("Write latency", &records[0], &[]))?;
     }
@@ -83,9 +101,25 @@ pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
+/// The Unix time at which the loads' clock began.
+fn clock_zero() -> Result<Duration> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()? - now())
+}
+
+fn windows(text: &str, end: Duration) -> Result<Vec<(&str, Range<Duration>)>> {
+    let mut windows: Vec<(_, Range<_>)> = Vec::new();
+    for line in text.lines() {
+        let (time, name) = line.split_once(' ').context("a phase needs a time and a name")?;
+        let start = seconds(time)?.saturating_sub(clock_zero()?).min(end);
+        windows.last_mut().into_iter().for_each(|it| it.1.end = start.max(it.1.start));
+        windows.push((name, start..end));
+    }
+    Ok(windows)
+}
+
 /// A write belongs to the second in which it was due, so this can only be known afterwards.
 fn log_each_second(uri: &Uri, record: &Record) -> Result<()> {
-    let clock_zero = SystemTime::UNIX_EPOCH.elapsed()? - now();
+    let clock_zero = clock_zero()?;
     let (span, second) = (record.span(), Duration::from_secs(1));
     for start in (0..).map(|index| span.start + second * index).take_while(|at| *at < span.end) {
         let Latency { count, p50, p99, p999, max } = record.latency(start..start + second);

@@ -149,18 +149,13 @@ impl NodeTrace {
         }
     }
 
-    /// Since when the loop had been at work by `at`: in that turn, and in the long ones that led up to it.
-    pub(super) fn busy_since(&self, at: Time) -> Time {
+    /// Since when the loop had been at work by `at`: in that turn, and in a long one just before, unless it `looks_often`.
+    pub(super) fn busy_since(&self, at: Time, looks_often: bool) -> Time {
         let turns = &self.steps[Step::Turn as usize];
         let index = turns.partition_point(|it| it.0 < at);
         let began = |&(end, took): &Entry| end - Time::from(took);
-        let mut since = turns.get(index).map_or(at, began).min(at);
-        for turn in turns[..index].iter().rev() {
-            if turn.0 + BACK_TO_BACK < since || Time::from(turn.1) < LONG_TURN {
-                break;
-            }
-            since = began(turn);
-        }
-        since
+        let since = turns.get(index).map_or(at, began).min(at);
+        let held_up = |it: &&Entry| it.0 + BACK_TO_BACK >= since && Time::from(it.1) >= LONG_TURN;
+        turns[..index].last().filter(|_| !looks_often).filter(held_up).map_or(since, began)
     }
 }

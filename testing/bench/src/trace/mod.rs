@@ -124,7 +124,7 @@ fn report_node(trace: &NodeTrace, mut during: Range<Time>, row: &str, sheet: &mu
         ("read MB/s", Step::DiskRead),
         ("sent MB/s", Step::LinkSent),
     ] {
-        put(name, mb_per_second(trace.growth(step, &during), &during).round());
+        put(name, mb_per_second(trace.growth(step, &during), &during).round().abs());
     }
     for (name, at) in ["half fetched, s", "90%, s", "all, s"].into_iter().zip(fetched) {
         at.inspect(|at| put(name, (at - during.start) as f64 / 1e9));

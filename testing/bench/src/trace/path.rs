@@ -13,7 +13,7 @@ pub(super) enum Stage {
     Socket,
     /// It waits for room in the log, or for a read of its edges.
     Queue,
-    /// Either loop is at work, in the turn that ends a stage. The stage may have ended during that, so this is the most.
+    /// Either loop is at work, in the turn that ends a stage or a long one before it. The stage may have ended during that, so this is the most.
     Computing,
     Link,
     EarlierCommit,
@@ -98,7 +98,9 @@ impl Walk<'_> {
 
     /// The same for a stage whose end that node's loop has to notice.
     fn back(&mut self, node: usize, stage: Stage, since: Time) {
-        self.wait(Stage::Computing, self.nodes[node].busy_since(self.at).max(since));
+        // It looks at its disk at the end of a turn too.
+        let looks_often = matches!(stage, Stage::Commit | Stage::PeersCommit);
+        self.wait(Stage::Computing, self.nodes[node].busy_since(self.at, looks_often).max(since));
         self.wait(stage, since);
     }
 
