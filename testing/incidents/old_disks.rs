@@ -769,6 +769,22 @@ fn touched_files_are_no_backup_if_both_nodes_are_stopped_at_once() {
 }
 
 #[test]
+fn whichever_file_is_touched_last_before_a_stop_is_no_backup() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..10);
+    for file in fs::read_dir(data_dir(&pair.a)).unwrap() {
+        let file = file.unwrap().path();
+        wait_for_rest(&pair.a);
+        // Its times are left as by a `chmod` long after the last write.
+        tool("touch", &["-m", "--date=1 hour ago", text(&file)]);
+        pair.nodes().iter().for_each(|node| node.stop());
+        pair.start();
+        pair.assert_level(&record);
+        assert_healthy(&pair);
+    }
+}
+
+#[test]
 fn an_idle_nodes_blocks_file_that_is_touched_alone_is_no_backup() {
     let pair = depot().start();
     let record = Record::written(&pair.a, 0..10);
