@@ -1,6 +1,6 @@
 # U201: Repeated trims of a hole keep a pair from meeting
 
-Status: open
+Status: fixed
 Found by: the record of clients under faults, at 87c8f946. Release 0.3.0 has it too.
 
 ## How it showed
@@ -18,11 +18,15 @@ This release and 0.3.0 each stayed apart for all 8 s, and met within 0.4 s of th
 
 ## Cause
 
-By reading: a trim of a hole is noted as *spared*. A meeting that finds the peer's unanswered write there counts the trim as a write after all, and must begin again.
+A trim of a hole is noted as *spared*. A meeting that finds the peer's unanswered write there counts the trim as a write after all, and must begin again.
 The next trim notes the block once more, although it is marked by now. See `outrank_unanswered` in `versions/spared.rs`.
 
-Leaving out the blocks that are marked already may be the whole fix. That was not tried.
+## Fix
+
+What a meeting has shown of the peer's unanswered writes is now kept until a session ends. So a trim of those blocks between two meetings counts as a write at once, as it does during a session.
+
+The first idea was to leave out the blocks that are marked already. But a mark can outlive the peer's catching up, and the peer's unanswered write would then have undone the trim.
 
 ## Test
 
-It has none.
+`another_discard_of_that_hole_does_not_make_the_next_meeting_begin_again`, which failed before.

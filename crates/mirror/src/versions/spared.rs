@@ -87,7 +87,7 @@ impl Versions {
         })
     }
 
-    /// As this link's meeting has shown them.
+    /// As the last meeting has shown them, until its session ends.
     pub(crate) fn peers_unanswered(&self, blocks: Range<u32>) -> BlockSet {
         self.peers_unanswered.within(blocks)
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Act, Command, Export, Notice, Problem, Refusal, State};
+use twinvol_mirror::{Act, Command, Export, LinkLoss, Notice, Problem, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
     acts, audited, copies, doubt_copies, filled_pair, filled_with, has_problem, is_set_aside,
-    millis, until_notice,
+    millis, noticed, until_notice,
 };
 
 /// `side` crashes with a write that only its peer's disk has, and comes back without the link.
@@ -449,6 +449,23 @@ fn a_discard_of_a_hole_outlasts_an_unanswered_write_that_only_the_peer_has() {
         discard_blocks_1_to_9(&mut pair, side);
         restarts.then(|| pair.power_cycle(side));
         pair.heal_until(State::Connected);
+        assert_eq!(Side::BOTH.map(|side| pair.read(side, 1)), [0; 2]);
+    }
+}
+
+#[test]
+fn another_discard_of_that_hole_does_not_make_the_next_meeting_begin_again() {
+    for side in Side::BOTH {
+        let mut pair = with_a_write_only_on_the_peer(side);
+        discard_blocks_1_to_9(&mut pair, side);
+        pair.heal_link();
+        let is_afresh =
+            |it: &Notice| matches!(it, Notice::LinkLost { cause: LinkLoss::MeetAgain, .. });
+        until_notice(&mut pair, side, is_afresh);
+        pair.cut_link();
+        discard_blocks_1_to_9(&mut pair, side);
+        pair.heal_until(State::Connected);
+        assert!(!noticed(&mut pair, is_afresh));
         assert_eq!(Side::BOTH.map(|side| pair.read(side, 1)), [0; 2]);
     }
 }
