@@ -20,3 +20,19 @@ The bugs, U220 to U226, were first guessed from the code, and then shown. Both i
 ## Not tried
 
 S3, long chains, partial and in-flight copies, both disks put back at once, and `recover` through the command on real daemons: its cases ran on plain folders, with the real databases.
+
+## A second check, with a real store
+
+By another tester who wrote none of it, at 8fc41983. The store was MinIO, and the depot had the manual's key. No backup was wrong, and three small bugs were fixed: U370 to U372.
+
+| Trial | Outcome |
+|---|---|
+| A chain of 827 backups from both nodes, with trims and zeros, pruned to 300, 101, 7 and 1 | `check` passed each time, in 8 s at first. The 13 that stock tools restored, and the one that `restore` did, equalled a model. The recipe took 96 s for all 827 layers |
+| 200 backups on both nodes' schedules under a counting writer, through 12 power losses, 16 kills, 6 cuts, 5 outages of the store, 14 prunes and 7 that were killed | Each of the 36 that were restored was the volume at one moment. The newest never went back, and there was always one current |
+| 200 MiB of changes, with the sender killed at 160. The other node went on, also after a resync or with a new disk; or the daemon was restarted | 11 to 28 MiB were sent again |
+| The same, with the last backup's snapshot released meanwhile | **All 160 were sent again.** A comparison by hashes leaves out blocks that were rewritten unchanged, so every pack begins elsewhere |
+| The store's disk fills | An error, the older backup stays whole, and only the rest is sent once there is room |
+| `restore` is killed, or the store dies under it | The volume is unchanged |
+| 25 objects, each deleted, emptied, cut short or with a flipped bit | `check` found 24; the other was a whole backup's plan, which nothing needs. The recipe failed or was right, and leaves its unfinished image behind |
+
+Not tried: HTTPS, another server, and the speeds. MinIO lets the depot's key overwrite, as the manual says.

@@ -481,6 +481,39 @@ fn a_folder_that_is_full_or_not_mounted_is_a_clear_error() {
     assert!(!disk.join("york").exists());
 }
 
+/// U372.
+#[test]
+fn a_store_whose_disk_fills_is_not_called_unreachable_and_takes_the_rest_once_it_has_room() {
+    let disk = Mount::in_memory(128 * MIB);
+    let (pair, office) = (depot().start(), HeadOffice::start_in(&disk.join("")));
+    set_york(&office, &pair);
+    write_noise(&pair.a, 0..48);
+    fs::write(disk.join("ballast"), vec![1; 112 << 20]).unwrap();
+    assert_mentions(&send_to(&office, &pair.a).refused(), " room");
+    fs::remove_file(disk.join("ballast")).unwrap();
+    send_to(&office, &pair.a).ok();
+    office.backup(&["check", YORK]).ok();
+}
+
+/// U370. It has no hard links, and no rename that spares what is there.
+#[test]
+fn the_first_backup_fits_a_disk_with_exfat() {
+    let pair = depot().start();
+    write_noise(&pair.a, 0..2);
+    pair.wait_for("connected");
+    let steps = r#"mkdir usb; truncate -s 100M stick; mkfs.exfat stick; disk=$(losetup -f --show stick)
+        trap "umount -l usb; losetup -d $disk" EXIT
+        mount.exfat-fuse $disk usb; to=file://$PWD/usb/york
+        "$0" backup set "$1" --to "$to"; "$0" backup run "$1"; "$0" backup run "$1"
+        "$0" backup prune "$to" --keep 1; cp -r usb/york york
+        echo >usb/york/kept/lock; ! "$0" backup prune "$to" --keep 1"#;
+    let shell = ["-ec", steps, BINARY, dir(&pair.a)];
+    run(tied_command("bash").args(shell).current_dir(pair.scratch())).ok();
+    let folder = pair.scratch().join("york");
+    let listed = list(&format!("file://{}", text(&folder)));
+    assert_equal(&restore_by_hand(&folder, each(&listed, "name")[0]), &pair.a);
+}
+
 /// MinIO cannot demand that a write creates, so this is the manual's other way.
 #[test]
 fn with_versioning_the_depots_key_destroys_nothing_and_twinvol_overwrites_nothing() {
@@ -522,6 +555,22 @@ fn two_nodes_that_are_asked_at_once_send_the_data_once() {
         assert!(senders.map(|mut it| it.wait(PATIENCE).unwrap().success()) == [true; 2]);
         assert!((round * 8 * MIB..round * 9 * MIB).contains(&office.received_bytes()));
     }
+}
+
+/// U371. The one pack takes longer than a node that sends nothing is waited for.
+#[test]
+fn a_node_that_keeps_to_its_limit_is_not_taken_for_stalled() {
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    for node in pair.nodes() {
+        let set = ["backup", "set", dir(node), "--to", YORK, "--limit", "100KiB"];
+        run(&mut office.at_depot_as("york", &set)).ok();
+    }
+    write_noise(&pair.a, 0..2);
+    pair.wait_for("connected");
+    let senders =
+        pair.nodes().map(|it| Process::spawn(office.at_depot(&["backup", "run", dir(it)])));
+    assert!(senders.map(|mut it| it.wait(4 * PATIENCE).unwrap().success()) == [true; 2]);
+    assert!(office.received_bytes() < 5 * MIB / 2, "{}", office.received_bytes());
 }
 
 #[test]

@@ -28,7 +28,11 @@ fn program(name: &str) -> PathBuf {
 impl HeadOffice {
     /// With the bucket `depots`, and the user `york`, who has the manual's rights.
     pub(crate) fn start() -> HeadOffice {
-        let files = TempDir::with_prefix("twinvol-s3-").unwrap();
+        HeadOffice::start_in(&std::env::temp_dir())
+    }
+
+    pub(crate) fn start_in(folder: &Path) -> HeadOffice {
+        let files = TempDir::with_prefix_in("twinvol-s3-", folder).unwrap();
         let mut office = HeadOffice { server: None, link: Link::new(), files };
         office.start_server();
         let policy = office.files.path().join("policy.json");

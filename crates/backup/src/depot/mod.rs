@@ -23,9 +23,10 @@ pub use self::settings::Settings;
 use self::standing::{Standing, has_own_side, has_source, is_dead, since_last_backup, snapshot_of};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
+use crate::packer::BYTES_UNDER_WAY;
 use crate::store::{Damaged, Store};
 
-/// How long the other node may send nothing before this one goes on with its backup.
+/// How long the other node may send nothing before this one goes on with its backup, beyond what `limit` explains.
 const STALL_IF_ASKED: Duration = Duration::from_secs(15);
 const STALL_ON_SCHEDULE: Duration = Duration::from_secs(15 * 60);
 /// A new try would first have to read again what has been sent.
@@ -391,8 +392,9 @@ impl Depot {
             (true, true) => STALL_IF_ASKED,
             (false, _) => turn.settings.every.clamp(STALL_IF_ASKED, STALL_ON_SCHEDULE),
         };
+        let packs = turn.settings.limit.map_or(0, |it| BYTES_UNDER_WAY / it.0);
         let known = self.watched.get(folder);
-        if known.is_some_and(|it| it.1.elapsed() < limit) {
+        if known.is_some_and(|it| it.1.elapsed() < limit + Duration::from_secs(packs)) {
             return Ok(false);
         }
         let count = turn.store.list(folder)?.len();

@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use tempfile::PersistError;
 
 use super::{Backend, Body, Object};
 use crate::format::SENT;
@@ -71,6 +72,13 @@ impl Backend for Folder {
         draft.as_file().sync_all()?;
         let is_new = match draft.persist_noclobber(&path) {
             Err(refusal) if refusal.error.kind() == ErrorKind::AlreadyExists => false,
+            // exFAT can only rename over a file. Two senders give one name the same backup, but two prunes
+            // that start in the same instant could both take the lock there.
+            Err(PersistError { error, file })
+                if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) =>
+            {
+                !path.try_exists()? && file.persist(&path).map(|_| true).map_err(|it| it.error)?
+            }
             outcome => outcome.map(|_| true).map_err(|it| it.error)?,
         };
         File::open(folder)?.sync_all()?;

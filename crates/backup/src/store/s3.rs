@@ -1,6 +1,7 @@
 //! A target in an S3-compatible store. It dials only the endpoint that it is given, and follows no
 //! redirection. Nothing here looks for credentials anywhere but in [`Access`].
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -181,7 +182,8 @@ impl From<Fault> for anyhow::Error {
             ),
             (408 | 409 | 429 | 500 | 502..=504, _)
             | (_, "RequestTimeout" | "BadDigest" | "IncompleteBody") => {
-                Passing(format!("the store keeps failing ({said}); see its log")).into()
+                Passing(format!("the store keeps failing ({said}); check its log and its room"))
+                    .into()
             }
             _ => anyhow!("the store refuses this ({said}); check the endpoint and the region"),
         }
@@ -240,7 +242,18 @@ impl Backend for S3 {
             request = request.header("expect", "100-continue");
         }
         let request = request.header("content-length", body.bytes.len());
-        match self.finish(request.send(SendBody::from_reader(&mut body)))? {
+        let length = body.bytes.len();
+        let answer = request.send(SendBody::from_reader(&mut body));
+        // That is all that is heard of a store whose disk fills in the middle of a body.
+        if let Err(ureq::Error::Io(cause)) = &answer
+            && matches!(cause.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
+            && body.bytes.len() < length
+        {
+            bail!(Passing(format!(
+                "an upload was broken off ({cause}); check that the store runs and has room, and the network"
+            )));
+        }
+        match self.finish(answer)? {
             Err(fault) if fault.status == 412 => Ok(false),
             outcome => Ok(outcome.map(|_| true)?),
         }
