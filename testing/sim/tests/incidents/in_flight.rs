@@ -6,6 +6,7 @@ use twinvol_mirror::{Act, Command, Export, LinkLoss, Notice, Problem, Refusal, S
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
+use crate::instructions::instructions;
 use crate::{
     acts, audited, copies, doubt_copies, filled_pair, filled_with, has_problem, is_set_aside,
     millis, noticed, until_notice,
@@ -317,25 +318,19 @@ fn the_listing_says_whether_such_a_copy_is_on_one_disk_arriving_or_lost() {
     assert_eq!(Side::BOTH.map(|side| listing(&pair, side)), [(false, false, 1); 2]);
 }
 
-/// The quickest of many tries. The pairs take turns, so that what else the machine is doing slows both.
-fn costs_of_a_turn(mut pairs: [Pair; 2]) -> [Duration; 2] {
-    pairs.iter_mut().for_each(|pair| pair.run_for(millis(3000)));
-    let time = |pair: &mut Pair| {
-        let began = std::time::Instant::now();
-        pair.idle_turns(A, 1000);
-        began.elapsed()
-    };
-    let tries = (0..100).map(|_| pairs.each_mut().map(time));
-    tries.reduce(|[a, b], [c, d]| [a.min(c), b.min(d)]).unwrap()
+fn cost_of_idle_turns(mut pair: Pair) -> u64 {
+    pair.run_for(millis(3000));
+    // Without the simulator's own work.
+    instructions(|| pair.idle_turns(A, 3)) - instructions(|| pair.idle_turns(A, 0))
 }
 
 #[test]
 fn hundreds_of_such_copies_do_not_slow_a_turn() {
     let mut pair = filled_pair(12);
     (0..30).cycle().take(200).for_each(|block| _ = make_a_doubt_copy(&mut pair, block));
-    let [before, after] = costs_of_a_turn([filled_pair(12), pair]);
-    println!("{before:?}, and then {after:?}");
-    assert!(after < 4 * before);
+    let [before, after] = [filled_pair(12), pair].map(cost_of_idle_turns);
+    println!("{before} instructions, and then {after}");
+    assert!(after < 2 * before);
 }
 
 #[test]
