@@ -147,6 +147,18 @@ At so low a rate a second writer may never write alone, which the storm still re
 **[31 pairs on the disk](storm-runs/31-pairs-disk.md)** made 11,000 to 21,000 writes a second, with their neighbours', on a disk that manages 51,000. They met the targets for one writer.
 Every pair missed the one for resyncs, at 24 ms against 4.3. The report's CPU of the machine is mostly the neighbours'.
 
+## 500 pairs: the question
+
+The short patience split 88 of 90 sound pairs on real machines, and the default has since become 700 ms. One machine cannot say what that does: its nodes stall together,
+and its network never does. So, for the brief's 500 pairs, of which 300 are cut 40 times:
+
+1. Does the default split any of the 200 uncut pairs? If so, had their machines stalled?
+2. Does a pair notice the others? Each machine has cut and uncut pairs, so the uncut ones' latency in the storm, beside that before it, says so.
+3. Does `fleet status` of 1,000 nodes, over a real network, answer in 2 s throughout?
+
+Ten pairs on each two machines make 100 machines, and the office has one more. A rehearsal sized them. At the earlier run's load, 14,000 writes/s for ten pairs, two machines of
+4 cores had a p50 of 75 ms and the busy pair fell behind. Two of 8 cores had 24 ms, while their host withheld up to half of the time. Machines so full would answer none of the questions.
+
 ## Can it fail?
 
 Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,

@@ -1,6 +1,7 @@
 //! Asks the kernel, by `sock_diag`, whether what a node has sent on its link is being acknowledged.
 //! The machine's own counters will not do: a tunnel under the link may use TCP too.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
 
@@ -22,10 +23,10 @@ const BYTES_ACKED: usize = 4 + 120;
 
 pub(crate) struct Acknowledgements {
     kernel: Socket,
-    port: u16,
     replies: Vec<u8>,
-    /// How much had been acknowledged, and the first and last look that found that and more awaited.
-    standing: Option<(u64, Range<f64>)>,
+    /// For each port: how much had been acknowledged, and the first and last look that found that
+    /// and more awaited.
+    standings: BTreeMap<u16, Option<(u64, Range<f64>)>>,
 }
 
 fn at<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
@@ -33,28 +34,34 @@ fn at<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
 }
 
 impl Acknowledgements {
-    /// For the connections that have `port` at either end.
-    pub(crate) fn new(port: u16) -> io::Result<Acknowledgements> {
+    /// For the connections that have one of the `ports` at either end.
+    pub(crate) fn new(ports: &[u16]) -> io::Result<Acknowledgements> {
         let kernel =
             Socket::new(Domain::from(AF_NETLINK), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
-        Ok(Acknowledgements { kernel, port, replies: vec![0; 32 << 10], standing: None })
+        let standings = ports.iter().map(|&port| (port, None)).collect();
+        Ok(Acknowledgements { kernel, replies: vec![0; 32 << 10], standings })
     }
 
-    /// Returns a time that has just ended, throughout which an acknowledgement was awaited in vain.
-    pub(crate) fn look(&mut self, now: f64) -> Option<Range<f64>> {
-        match (self.acknowledged(), &mut self.standing) {
-            (Some(bytes), Some((before, span))) if bytes == *before => {
-                span.end = now;
-                None
+    /// Returns the times that have just ended, throughout which a port awaited an acknowledgement in vain.
+    pub(crate) fn look(&mut self, now: f64) -> Vec<(u16, Range<f64>)> {
+        let acknowledged = self.acknowledged().unwrap_or_default();
+        let ended = self.standings.iter_mut().filter_map(|(port, standing)| {
+            match (acknowledged.get(port), standing) {
+                (Some(bytes), Some((before, span))) if bytes == before => {
+                    span.end = now;
+                    None
+                }
+                (bytes, standing) => {
+                    let before = std::mem::replace(standing, bytes.map(|&it| (it, now..now)));
+                    before.map(|it| (*port, it.1))
+                }
             }
-            (bytes, standing) => {
-                std::mem::replace(standing, bytes.map(|it| (it, now..now))).map(|it| it.1)
-            }
-        }
+        });
+        ended.collect()
     }
 
-    /// The bytes, of a connection that awaits more.
-    fn acknowledged(&mut self) -> Option<u64> {
+    /// The bytes, by the port of each connection that awaits more.
+    fn acknowledged(&mut self) -> Option<BTreeMap<u16, u64>> {
         let mut request = [
             &u32::from(REQUEST_BYTES).to_ne_bytes()[..],
             &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -67,29 +74,34 @@ impl Acknowledgements {
         .concat();
         request.resize(REQUEST_BYTES.into(), 0);
         self.kernel.send(&request).ok()?;
-        let mut most = None;
+        let mut most = BTreeMap::new();
         loop {
             let length = self.kernel.read(&mut self.replies).ok()?;
             let mut rest = &self.replies[..length];
             while let Some(length) = at(rest, 0).map(u32::from_ne_bytes) {
                 if at(rest, 4) != Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes()) {
-                    return most;
+                    return Some(most);
                 }
                 let (reply, others) = rest.split_at_checked(length as usize)?;
-                (most, rest) = (most.max(self.acknowledged_in(reply)), others);
+                if let Some((port, bytes)) = self.acknowledged_in(reply) {
+                    most.insert(port, bytes.max(most.get(&port).copied().unwrap_or(0)));
+                }
+                rest = others;
             }
         }
     }
 
-    fn acknowledged_in(&self, reply: &[u8]) -> Option<u64> {
-        PORTS.iter().find(|&&offset| at(reply, offset) == Some(self.port.to_be_bytes()))?;
+    fn acknowledged_in(&self, reply: &[u8]) -> Option<(u16, u64)> {
+        let mut ports =
+            PORTS.iter().filter_map(|&offset| at(reply, offset).map(u16::from_be_bytes));
+        let port = ports.find(|port| self.standings.contains_key(port))?;
         let mut attribute = reply.get(ATTRIBUTES..)?;
         while at(attribute, 2)? != INET_DIAG_INFO.to_ne_bytes() {
             let length = usize::from(u16::from_ne_bytes(at(attribute, 0)?));
             attribute = attribute.get(length.max(1).next_multiple_of(4)..)?;
         }
         at(attribute, BYTES_ACKED)
-            .map(u64::from_ne_bytes)
+            .map(|bytes| (port, u64::from_ne_bytes(bytes)))
             .filter(|_| at(attribute, UNACKED) != Some([0; 4]))
     }
 }
@@ -109,16 +121,15 @@ mod tests {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap();
             let near = TcpStream::connect(address).unwrap();
-            (Acknowledgements::new(address.port()).unwrap(), near, listener.accept().unwrap().0)
+            (address.port(), near, listener.accept().unwrap().0)
         });
         let drop_all = SockFilter::new(6, 0, 0, 0);
         SockRef::from(&held.2).attach_filter(&[drop_all]).unwrap();
-        let mut probes = [held.0, sound.0];
-        let mut look = |now| probes.each_mut().map(|it| it.look(now));
-        assert_eq!(look(0.0), [None, None]);
+        let mut probe = Acknowledgements::new(&[held.0, sound.0]).unwrap();
+        assert_eq!(probe.look(0.0), []);
         held.1.write_all(b"sale").unwrap();
-        assert_eq!([look(1.0), look(2.0)], [[None, None], [None, None]]);
+        assert_eq!([probe.look(1.0), probe.look(2.0)], [[], []]);
         drop(held.1);
-        assert_eq!(look(3.0), [Some(1.0..2.0), None]);
+        assert_eq!(probe.look(3.0), [(held.0, 1.0..2.0)]);
     }
 }

@@ -1,9 +1,12 @@
 //! Cuts on the clock, with nftables, of the link's ports and nothing else.
 
+use std::process::Command;
+
 use anyhow::{Context, Result, ensure};
 use twinvol_rig::Namespace;
 
 use crate::clock::Clock;
+use crate::hall::inside;
 use crate::plan::{Role, Timeline};
 
 const TABLE: &str = "inet twinvol_storm";
@@ -79,8 +82,7 @@ impl Firewall {
     }
 
     fn nft(&self, script: &str) -> Result<()> {
-        let run = || std::process::Command::new("nft").arg(script).output();
-        let output = self.namespace.as_ref().map_or_else(run, |room| room.enter(run));
+        let output = inside(self.namespace.as_ref(), || Command::new("nft").arg(script).output());
         let output = output.context("cannot run nft; put it on the PATH")?;
         ensure!(output.status.success(), "nft: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -7,16 +7,18 @@ use std::process::ExitCode;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
 use twinvol_drill::disk::make_mounts_private;
 use twinvol_rig::{Link, Side, join};
 
 use crate::clock::Clock;
 use crate::firewall::Firewall;
-use crate::plan::{Plan, Rates, Schedule};
+use crate::hall::Hall;
+use crate::meter::{Meter, memory_bytes};
+use crate::office::{Listing, Office};
+use crate::plan::{Plan, Rates, Schedule, is_in_memory};
 use crate::report;
-use crate::room::{Room, Site, usage};
+use crate::room::{Room, Site};
 use crate::witness::Witness;
 
 /// 300 that flap, and some that never do.
@@ -29,6 +31,7 @@ const DISK_BYTES_PER_PAIR: u64 = 80 << 20;
 const WORKING_SECONDS: u32 = 20;
 const FIRST_LINK_PORT: u16 = 7000;
 const FIRST_SIDE_CHANNEL_PORT: u16 = 12_000;
+const FIRST_ADMIN_PORT: u16 = 17_000;
 const WITNESS_PORT: u16 = 6999;
 const SET_UP_AT_ONCE: usize = 16;
 const SET_UP_SECONDS: f64 = 120.0;
@@ -60,7 +63,7 @@ fn pairs_that_fit(dir: &Path) -> Result<u16> {
     let disk = nix::sys::statvfs::statvfs(dir)?;
     let (most, scarce) = [
         (thread::available_parallelism()?.get() as u64 * PAIRS_PER_CORE, "cores"),
-        (usage::memory_bytes("MemAvailable:")? / MEMORY_BYTES_PER_PAIR, "memory"),
+        (memory_bytes("MemAvailable:")? / MEMORY_BYTES_PER_PAIR, "memory"),
         (disk.blocks_available() * disk.fragment_size() / DISK_BYTES_PER_PAIR, "disk space"),
     ]
     .into_iter()
@@ -82,6 +85,7 @@ fn plan(args: &Args) -> Result<Plan> {
         cut_pairs: pairs - pairs.div_ceil(31),
         rates: Rates::Uneven { total: args.writes_per_second.map_or(in_proportion, f64::from) },
         working_seconds: WORKING_SECONDS,
+        is_in_memory: is_in_memory(&args.dir)?,
     };
     plan.check()?;
     Ok(plan)
@@ -89,8 +93,6 @@ fn plan(args: &Args) -> Result<Plan> {
 
 pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     ensure!(nix::unistd::geteuid().is_root(), "cutting a link needs root; use sudo");
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let binary = args.twinvol.canonicalize().context("no twinvol there; see --twinvol")?;
     let plan = &plan(args)?;
     let timeline = &plan.timeline();
@@ -104,15 +106,18 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
 
     let link = Link::new();
     let [a, b] = Side::BOTH.map(|side| {
+        let (namespace, peer_host) = (link.namespace(side), Link::HOSTS[side.other().index()]);
         let pairs = (0..plan.pairs).map(|pair| (FIRST_LINK_PORT + pair, plan.role(pair)));
-        Firewall::new(Some(link.namespace(side).clone()), pairs)
+        anyhow::Ok(Hall {
+            namespace: Some(namespace.clone()),
+            firewall: Firewall::new(Some(namespace.clone()), pairs)?,
+            witness: namespace.enter(|| Witness::new(peer_host, WITNESS_PORT, scratch.path()))?,
+            meter: (side == Side::A).then(|| Meter::new(scratch.path())).transpose()?,
+            rooms: Vec::new(),
+        })
     });
-    let firewalls = [a?, b?];
-    let [a, b] = Side::BOTH.map(|side| {
-        let peer_host = Link::HOSTS[side.other().index()];
-        link.namespace(side).enter(|| Witness::new(peer_host, WITNESS_PORT, scratch.path()))
-    });
-    let witnesses = [a?, b?];
+    let mut halls = [a?, b?];
+    let office = &Office::new(binary.clone())?;
     let site = |pair: u16, side: Side| Site {
         binary: binary.clone(),
         dir: scratch.path().join(format!("{pair}{}", side.name())),
@@ -121,40 +126,41 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
         peer_host: Link::HOSTS[side.other().index()].to_owned(),
         link_port: FIRST_LINK_PORT + pair,
         side_channel_port: FIRST_SIDE_CHANNEL_PORT + pair,
+        admin_port: FIRST_ADMIN_PORT + pair,
         config: args.config.clone(),
-        watches_machine: (pair, side) == (0, Side::A),
+        machine: 0,
     };
 
     eprintln!("Starting {} pairs.", plan.pairs);
-    let mut rooms = Vec::new();
+    let mut listings = Vec::new();
     for pairs in Vec::from_iter(0..plan.pairs).chunks(SET_UP_AT_ONCE) {
         let deadline = Clock::starting_in(SET_UP_SECONDS);
         let places = pairs.iter().flat_map(|&pair| Side::BOTH.map(|side| (pair, side)));
-        let ready: Result<Vec<Room>> = thread::scope(|scope| {
+        let ready: Result<Vec<(Room, Listing)>> = thread::scope(|scope| {
             let set_up = |(pair, side)| {
                 let site = site(pair, side);
-                scope.spawn(move || Room::set_up(plan, pair, side, site, deadline))
+                scope.spawn(move || {
+                    let room = Room::set_up(plan, pair, side, site, deadline)?;
+                    let listing = room.enrol(&office.key, Link::HOSTS[side.index()])?;
+                    Ok((room, listing))
+                })
             };
             Vec::from_iter(places.map(set_up)).into_iter().map(join).collect()
         });
-        rooms.extend(ready?);
+        for (room, listing) in ready? {
+            halls[listing.side].rooms.push(room);
+            listings.push(listing);
+        }
     }
 
     eprintln!("The storm takes {:.0} s, and the read-back a little more.", timeline.end);
     let clock = Clock::starting_in(2.0);
-    let (mut outcomes, late, testimonies) = thread::scope(|scope| {
-        let cutting = firewalls.each_ref().map(|it| scope.spawn(|| it.follow(clock, timeline)));
-        let watching =
-            witnesses.each_ref().map(|it| scope.spawn(|| it.watch(clock, &timeline.load)));
-        let running =
-            Vec::from_iter(rooms.into_iter().map(|it| scope.spawn(move || it.run(clock))));
-        (Vec::from_iter(running.into_iter().map(join)), cutting.map(join), watching.map(join))
+    let ([a, b], surveys) = thread::scope(|scope| {
+        let results = &results;
+        let running = halls.map(|hall| scope.spawn(move || hall.run(clock, timeline, results)));
+        let watch = || office.watch(&listings, clock, timeline, results);
+        let surveys = link.namespace(Side::A).enter(watch);
+        (running.map(join), surveys)
     });
-    for (outcome, late) in outcomes.iter_mut().zip(late) {
-        outcome.figures.firewall_late_seconds = late?;
-    }
-    let testimonies = testimonies.into_iter().collect::<Result<Vec<_>>>()?;
-    outcomes.iter_mut().for_each(|it| it.figures.hear(testimonies[it.side].clone()));
-    outcomes.iter().try_for_each(|outcome| outcome.save(&results))?;
-    report::publish(&outcomes, &args.out)
+    report::publish(&Vec::from_iter(a?.into_iter().chain(b?)), &surveys?, &args.out)
 }

@@ -2,19 +2,24 @@
 //!
 //! Nothing directs a storm. Each [`room`] holds one node and its load, works out its part from
 //! the [`plan`], follows the [`clock`], and leaves an [`outcome`], which [`report`] merges with the
-//! others. [`local`] runs all rooms on one machine, and [`machine`] runs one. On each machine a
-//! [`witness`] records the stalls that are not the nodes' doing.
+//! others. The rooms behind one address are a [`hall`], whose [`witness`] records the stalls that are
+//! not the nodes' doing. [`local`] runs two halls on one machine, and [`machine`] runs one. The
+//! [`office`] only looks on.
 
 mod acknowledgements;
 mod clock;
 mod firewall;
+mod hall;
 mod histogram;
 mod local;
 mod machine;
+mod meter;
+mod office;
 mod outcome;
 mod plan;
 mod report;
 mod room;
+mod side_channel;
 mod witness;
 
 use std::path::PathBuf;
@@ -22,8 +27,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-
-use outcome::Outcome;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 /// Cuts many pairs together, again and again, under load, and then reads everything back.
 #[derive(Parser)]
@@ -34,6 +38,8 @@ enum Cli {
     Local(local::Args),
     /// This machine's part of a storm on many. Needs root
     Machine(machine::Args),
+    /// Watches a storm on many machines with `twinvol fleet status`
+    Office(office::Args),
     /// Merges the machines' results into a table and a plot
     Report {
         /// Searched for the *.outcome files of one storm
@@ -48,12 +54,24 @@ fn run(cli: Cli) -> Result<ExitCode> {
     match cli {
         Cli::Local(args) => local::run(&args),
         Cli::Machine(args) => machine::run(&args),
-        Cli::Report { results, out } => report::publish(&Outcome::load_all(&results)?, &out),
+        Cli::Office(args) => office::run(&args),
+        Cli::Report { results, out } => {
+            let outcomes = outcome::load_all(&results, outcome::EXTENSION)?;
+            let surveys: Vec<Vec<_>> = outcome::load_all(&results, office::EXTENSION)?;
+            report::publish(&outcomes, surveys.first().map_or(&[], Vec::as_slice), &out)
+        }
     }
 }
 
+/// Each room has several files open.
+fn raise_open_file_limit() -> Result<()> {
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
+}
+
 fn main() -> ExitCode {
-    run(Cli::parse()).unwrap_or_else(|error| {
+    let cli = Cli::parse();
+    raise_open_file_limit().and_then(|()| run(cli)).unwrap_or_else(|error| {
         eprintln!("twinvol-storm: {error:#}");
         ExitCode::from(2)
     })

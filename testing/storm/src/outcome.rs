@@ -5,14 +5,16 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_rig::Side;
 
 use crate::histogram::{Coarse, Fine};
+use crate::meter;
 use crate::plan::Plan;
 use crate::witness::Testimony;
 
-const EXTENSION: &str = "outcome";
+pub(crate) const EXTENSION: &str = "outcome";
 const MAX_EXAMPLES: usize = 8;
 const MAX_EXAMPLE_CHARS: usize = 300;
 
@@ -67,6 +69,8 @@ pub(crate) struct Outcome {
     pub pair: u16,
     /// The index of its side.
     pub side: usize,
+    /// The index of its machine.
+    pub machine: u16,
     /// Why the node could not be checked to the end.
     pub trouble: Option<String>,
     pub breaches: Breaches,
@@ -77,13 +81,16 @@ pub(crate) struct Outcome {
 pub(crate) struct Figures {
     /// The latency of all acknowledged writes.
     pub all: Fine,
+    /// Without those that waited out a cut.
+    pub unheld: Fine,
     pub calm: Fine,
-    /// From a verdict until level, without the writes that a cut stalled.
+    /// From a verdict until level, and likewise.
     pub resyncing: Fine,
     /// In the two seconds after each heal, whatever this pair was doing, and likewise.
     pub after_heals: Fine,
     /// When the slowest write was due.
     pub slowest_at: f64,
+    pub slowest_unheld_at: f64,
     /// Writes acknowledged before the load was due to end.
     pub writes_in_time: u64,
     pub reads: u64,
@@ -91,7 +98,14 @@ pub(crate) struct Figures {
     /// From a kill or a power loss to the node's next answer, at most.
     pub outage_seconds: f64,
 
+    /// From a kill or a power loss until its store was open again.
+    pub downs: Vec<Range<f64>>,
+    /// From the end of the last idle spell until it had been read back.
+    pub check_seconds: f64,
+
     pub tally: Tally,
+    /// For each flap, if the pair is cut.
+    pub recoveries: Vec<Recovery>,
     pub kills: u64,
     pub kills_mid_resync: u64,
     pub power_losses: u64,
@@ -113,8 +127,20 @@ pub(crate) struct Figures {
     /// At even steps through the storm.
     pub sizes: Vec<Size>,
     pub slots: Vec<Slot>,
-    /// For each slot, from one room on each machine.
-    pub machine: Vec<MachineUse>,
+    pub machine: meter::Record,
+}
+
+/// How a node came through one flap, in seconds. What the next cut forestalled took for ever.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// From the cut until it left its peer. NaN if it did not, or had done so before.
+    pub alone: f64,
+    /// From the heal until it mirrored,
+    pub met: f64,
+    /// and until it was level.
+    pub level: f64,
+    /// That it set out to send by then.
+    pub blocks: u64,
 }
 
 /// From a split until the pair mirrored again.
@@ -171,22 +197,18 @@ pub(crate) struct Slot {
     pub rss_kib: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct MachineUse {
-    pub cpu_percent: u64,
-    pub memory_mib: u64,
-}
-
-impl Figures {
-    pub(crate) fn hear(&mut self, testimony: Testimony) {
-        self.testimony = testimony.about(self.partings.iter().map(|it| it.span.start));
-    }
-}
-
 impl Outcome {
-    pub(crate) fn new(plan: &Plan, pair: u16, side: Side) -> Outcome {
+    pub(crate) fn new(plan: &Plan, pair: u16, side: Side, machine: u16) -> Outcome {
         let (breaches, figures) = Default::default();
-        Outcome { plan: plan.clone(), pair, side: side.index(), trouble: None, breaches, figures }
+        Outcome {
+            plan: plan.clone(),
+            pair,
+            side: side.index(),
+            machine,
+            trouble: None,
+            breaches,
+            figures,
+        }
     }
 
     pub(crate) fn name(&self) -> String {
@@ -198,21 +220,21 @@ impl Outcome {
         fs::write(&path, postcard::to_stdvec(self)?)
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
 
-    /// All at or below `path`.
-    pub(crate) fn load_all(path: &Path) -> Result<Vec<Outcome>> {
-        let mut all = Vec::new();
-        if path.is_dir() {
-            for entry in fs::read_dir(path)? {
-                all.extend(Outcome::load_all(&entry?.path())?);
-            }
-        } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
-            // A damaged file costs one node's result, which the report then says is missing.
-            match postcard::from_bytes(&fs::read(path)?) {
-                Ok(outcome) => all.push(outcome),
-                Err(error) => eprintln!("{} is not of this version: {error}", path.display()),
-            }
+/// All the results of one kind at or below `path`.
+pub(crate) fn load_all<T: DeserializeOwned>(path: &Path, extension: &str) -> Result<Vec<T>> {
+    let mut all = Vec::new();
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            all.extend(load_all(&entry?.path(), extension)?);
         }
-        Ok(all)
+    } else if path.extension().is_some_and(|it| it == extension) {
+        // A damaged file costs one node's result, which the report then says is missing.
+        match postcard::from_bytes(&fs::read(path)?) {
+            Ok(result) => all.push(result),
+            Err(error) => eprintln!("{} is not of this version: {error}", path.display()),
+        }
     }
+    Ok(all)
 }

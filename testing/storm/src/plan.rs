@@ -1,9 +1,11 @@
 //! What happens when, and to which pair. Every room derives the same from the same plan.
 
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use serde::{Deserialize, Serialize};
 use twinvol_rig::Side;
 
@@ -14,6 +16,9 @@ pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
 const MAX_SLOTS: f64 = 300.0;
 /// For the pair to find itself again, or for the load to get going.
 const SETTLE_SECONDS: f64 = 3.0;
+/// The least that is no blip, and the least that no cut is meant to interrupt.
+pub(crate) const FULL_CUT_SECONDS: f64 = 1.2;
+pub(crate) const FULL_HEAL_SECONDS: f64 = 1.5;
 
 #[derive(clap::Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schedule {
@@ -52,6 +57,8 @@ pub(crate) struct Plan {
     pub rates: Rates,
     /// A pair's working set has a block for each write that it takes in this time.
     pub working_seconds: u32,
+    /// The nodes' directories are on tmpfs, which has a stricter target.
+    pub is_in_memory: bool,
 }
 
 /// One pair's part.
@@ -114,12 +121,32 @@ impl Timeline {
         self.slot(span.start) + 1..self.slot(span.end)
     }
 
+    /// Each flap's cut, and when the heal that follows it ends.
+    pub(crate) fn flaps_until_next(&self) -> impl Iterator<Item = (&Range<f64>, f64)> {
+        self.flaps.iter().zip(self.flaps.iter().skip(1).map(|it| it.start).chain([self.end]))
+    }
+
     pub(crate) fn cuts(&self) -> impl Iterator<Item = &Range<f64>> {
         std::iter::once(&self.idle_cut).chain(&self.flaps)
     }
 }
 
+fn is_busy(pair: u16) -> bool {
+    pair.is_multiple_of(10)
+}
+
+pub(crate) fn is_in_memory(dir: &Path) -> Result<bool> {
+    Ok(statfs(dir)?.filesystem_type() == TMPFS_MAGIC)
+}
+
 impl Plan {
+    /// The pairs of one of `couples` of machines. Each gets its share of the busy and of the cut.
+    pub(crate) fn pairs_of(&self, couple: usize, couples: usize) -> Vec<u16> {
+        let mut pairs = Vec::from_iter(0..self.pairs);
+        pairs.sort_by_key(|&pair| !is_busy(pair));
+        pairs.into_iter().skip(couple).step_by(couples).collect()
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         ensure!((1..=self.pairs).contains(&self.cut_pairs), "cut between one pair and all");
         let Schedule { flaps, storm_seconds, .. } = self.schedule;
@@ -161,12 +188,16 @@ impl Plan {
         let mut spells = Vec::new();
         for flap in 0..=last {
             let is_blip = flap % 10 == 4 && flap != last;
-            spells.push(if is_blip { (between(0.2..0.9), 0.0) } else { (1.2, between(0.4..1.6)) });
+            spells.push(if is_blip {
+                (between(0.2..0.9), 0.0)
+            } else {
+                (FULL_CUT_SECONDS, between(0.4..1.6))
+            });
             spells.push(match flap % 5 {
                 _ if flap == last => (0.0, 0.0),
                 1 => (between(0.1..0.25), 0.0),
                 2 => (between(0.25..0.8), 0.0),
-                _ => (1.5, between(0.6..1.6)),
+                _ => (FULL_HEAL_SECONDS, between(0.6..1.6)),
             });
         }
         let spare = storm.end - storm.start - spells.iter().map(|spell| spell.0).sum::<f64>();
@@ -200,7 +231,7 @@ impl Plan {
     pub(crate) fn role(&self, pair: u16) -> Role {
         let is_cut = pair < self.cut_pairs;
         let writes_per_second = match self.rates {
-            Rates::Each { usual, busy } => [usual, busy][usize::from(pair.is_multiple_of(10))],
+            Rates::Each { usual, busy } => [usual, busy][usize::from(is_busy(pair))],
             Rates::Uneven { total } => {
                 let weight = |pair: u16| f64::from(pair + 1).powf(-0.8);
                 total * weight(pair) / (0..self.pairs).map(weight).sum::<f64>()

@@ -46,6 +46,8 @@ pub(crate) enum Probe {
 pub(crate) struct Stall {
     pub probe: Probe,
     pub span: Range<f64>,
+    /// Of the link, if it concerns only one.
+    pub port: Option<u16>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,8 +71,8 @@ struct Packet {
 pub(crate) struct Witness {
     socket: UdpSocket,
     file: File,
-    /// Of a link that is never cut.
-    pub link_port: Option<u16>,
+    /// Of the links that are never cut.
+    pub link_ports: Vec<u16>,
     way_here: Mutex<Option<f64>>,
 }
 
@@ -89,7 +91,8 @@ impl Probe {
     }
 
     fn took(self, span: Range<f64>) -> Option<Stall> {
-        Some(Stall { probe: self, span }).filter(|it| it.seconds() >= LEAST_STALL_SECONDS)
+        Some(Stall { probe: self, span, port: None })
+            .filter(|it| it.seconds() >= LEAST_STALL_SECONDS)
     }
 }
 
@@ -100,15 +103,16 @@ impl Stall {
 }
 
 impl Testimony {
-    /// Keeps the longest stalls, and those that came just before one of the `moments`.
-    pub(crate) fn about(mut self, moments: impl Iterator<Item = f64> + Clone) -> Testimony {
+    /// What concerns the link at `port`: the longest stalls, and those just before one of the `moments`.
+    pub(crate) fn about(&self, port: u16, moments: impl Iterator<Item = f64> + Clone) -> Testimony {
         let mut seen = [0; Probe::ALL.len()];
-        self.stalls.retain(|Stall { probe, span }| {
+        let stalls = self.stalls.iter().filter(|it| it.port.is_none_or(|its| its == port));
+        let kept = stalls.filter(|Stall { probe, span, .. }| {
             seen[*probe as usize] += 1;
             seen[*probe as usize] <= LONGEST_KEPT
                 || moments.clone().any(|it| (span.start..span.end + NEAR_SECONDS).contains(&it))
         });
-        self
+        Testimony { stalls: kept.cloned().collect(), ..*self }
     }
 }
 
@@ -120,7 +124,7 @@ impl Witness {
         socket.connect((peer_host, port)).with_context(|| format!("cannot reach {peer_host}"))?;
         socket.set_read_timeout(Some(Duration::from_secs(1)))?;
         let file = tempfile::tempfile_in(dir)?;
-        Ok(Witness { socket, file, link_port: None, way_here: Mutex::new(None) })
+        Ok(Witness { socket, file, link_ports: Vec::new(), way_here: Mutex::new(None) })
     }
 
     pub(crate) fn watch(&self, clock: Clock, span: &Range<f64>) -> Result<Testimony> {
@@ -137,15 +141,19 @@ impl Witness {
 
     fn send(&self, clock: Clock, end: f64) -> Result<Vec<Stall>> {
         let (mut stalls, mut due) = (Vec::new(), clock.now());
-        let mut acknowledgements = self.link_port.map(Acknowledgements::new).transpose()?;
+        let mut acknowledgements = Some(&self.link_ports[..])
+            .filter(|it| !it.is_empty())
+            .map(Acknowledgements::new)
+            .transpose()?;
         for number in (0..).take_while(|_| clock.now() < end) {
             let way_there = *self.way_here.lock().unwrap_or_else(PoisonError::into_inner);
             let sent = clock.now();
             stalls.extend(Probe::Scheduler.took(due..sent));
             // It began and ended between two looks.
             let half = PACKET_PAUSE.as_secs_f64() / 2.0;
-            if let Some(span) = acknowledgements.as_mut().and_then(|it| it.look(sent)) {
-                stalls.extend(Probe::Unacknowledged.took(span.start - half..span.end + half));
+            for (port, span) in acknowledgements.iter_mut().flat_map(|it| it.look(sent)) {
+                let stall = Probe::Unacknowledged.took(span.start - half..span.end + half);
+                stalls.extend(stall.map(|it| Stall { port: Some(port), ..it }));
             }
             let packet = postcard::to_stdvec(&Packet { number, sent, way_there });
             let _the_peer_counts_it_as_lost = self.socket.send(&packet.unwrap_or_default());

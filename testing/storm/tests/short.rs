@@ -58,3 +58,31 @@ fn machines_need_only_a_clock_and_one_that_never_comes_up_is_reported() {
     assert_eq!(figure(&report, "Pairs checked"), 1);
     assert!(figure(&report, "Resyncs") > 0);
 }
+
+#[test]
+fn two_machines_carry_several_pairs_and_the_office_sees_them_all() {
+    let (daemon, scratch, link) = (build_daemon(), TempDir::new().unwrap(), Link::new());
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 20;
+    let part = |side: Side, name: &str| {
+        let mut part = link.namespace(side).command(STORM);
+        part.args([name, "--start", &start.to_string()]).arg("--twinvol").arg(&daemon);
+        part.arg("--out").arg(scratch.path());
+        part
+    };
+    let [a, b] = Side::BOTH.map(|side| {
+        let mut machine = part(side, "machine");
+        machine.args(["--hosts", &Link::HOSTS.join(","), "--index", &side.index().to_string()]);
+        machine.args(["--pairs", "4", "--cut-percent", "75", "--office", Link::HOSTS[0]]);
+        machine.args(["--writes-per-second", "50", "--busy-writes-per-second", "200"]);
+        machine.args(SHORT.split(' ')).arg("--dir").arg(scratch.path());
+        machine
+    });
+    let parts = [a, b, part(Side::A, "office")].map(Process::spawn);
+    let codes = parts.map(|mut part| part.wait(4 * PATIENCE).and_then(|end| end.code()));
+    let mut merge = Command::new(STORM);
+    let report = run(merge.arg("report").arg(scratch.path()).arg("--out").arg(scratch.path()));
+    assert_ends(&report, 0, "storm: PASS");
+    assert_eq!(codes, [Some(0); 3]);
+    assert_eq!([figure(&report, "Pairs checked"), figure(&report, "- nodes in each")], [4, 8]);
+    assert!(!report.stdout.contains("did not list it"));
+}

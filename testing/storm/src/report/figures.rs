@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::{Pair, Spread, Storm, duration, mib, stalls, table};
 use crate::histogram::Fine;
-use crate::outcome::{Cost, Figures, MachineUse, Slot};
+use crate::meter::Use;
+use crate::outcome::{Cost, Figures, Slot};
 use crate::plan::Rates;
 
 pub(super) fn tables(storm: &Storm) -> String {
@@ -28,11 +29,6 @@ fn events(storm: &Storm) -> String {
     let resync_seconds: f64 =
         storm.pairs.iter().map(|pair| pair.most(|it| it.tally.resync_seconds)).sum();
     let disk = storm.total(|it| it.sizes.last().map_or(0, |size| size.disk_bytes));
-    let in_calm = |of: fn(&Slot) -> u64| {
-        let slots = storm.timeline.slots_within(&storm.timeline.calm);
-        storm.total(|it| it.slots.get(slots.clone()).into_iter().flatten().map(of).sum()) as f64
-    };
-    let cpu_per_write = in_calm(|it| it.cpu_millis as u64) / 1e3 / in_calm(|it| it.latency.count());
     let rows = [
         ("Pairs checked", storm.pairs.len().to_string()),
         ("with two writers", pairs(|pair| pair.role.both_write()).to_string()),
@@ -49,9 +45,10 @@ fn events(storm: &Storm) -> String {
         ("Power losses", storm.total(|it| it.power_losses).to_string()),
         ("with writes in the cache", storm.total(|it| it.power_losses_with_stakes).to_string()),
         ("Longest from either to the next answer", most(|it| it.outage_seconds)),
-        ("Both nodes' CPU for a write, before the storm", format!("{:.0} us", cpu_per_write * 1e6)),
         ("Reads checked under load", storm.total(|it| it.reads).to_string()),
         ("Disk space of all nodes", format!("{:.1} GiB", disk as f64 / f64::from(1 << 30))),
+        ("Surveys from the office", storm.surveys.len().to_string()),
+        ("nodes in each", storm.surveys.first().map_or(0, |it| it.asked).to_string()),
         ("Latest cut or heal", most(|it| it.firewall_late_seconds)),
     ];
     let row = |(name, value): (&str, String)| {
@@ -75,6 +72,7 @@ fn latency(storm: &Storm) -> String {
         row("before the storm", |it| &it.calm),
         row("in the pair's own resyncs", |it| &it.resyncing),
         row("within 2 s of a heal", |it| &it.after_heals),
+        row("all that waited out no cut", |it| &it.unheld),
         row("all, with the cuts' stalls", |it| &it.all),
     ];
     table(["Writes", "count", "p50", "p99", "max", "median pair's p99", "worst pair's p99"], rows)
@@ -83,15 +81,15 @@ fn latency(storm: &Storm) -> String {
 fn kinds(storm: &Storm) -> String {
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for pair in &storm.pairs {
-        let is_busy = matches!(storm.plan.rates, Rates::Each { usual, .. } if pair.role.writes_per_second > usual);
-        kinds.entry((is_busy, pair.role.kind())).or_default().push(pair);
+        kinds.entry(storm.kind_of(pair)).or_default().push(pair);
     }
-    let row = |((is_busy, kind), pairs): ((bool, &str), Vec<&Pair>)| {
+    let row = |(kind, pairs): (String, Vec<&Pair>)| {
         let each = |of: fn(&Pair) -> f64| Spread::of_pairs(pairs.iter().copied(), of);
         [
-            format!("{kind}{}", if is_busy { ", busy" } else { "" }),
+            kind,
             pairs.len().to_string(),
-            cell(&each(|pair| pair.latency(|it| &it.all).percentile(99)), duration),
+            cell(&each(|pair| pair.latency(|it| &it.calm).percentile(99)), duration),
+            cell(&each(|pair| pair.latency(|it| &it.unheld).percentile(99)), duration),
             cell(&each(|pair| pair.most(|it| it.all.max_seconds())), duration),
             cell(
                 &each(|pair| if pair.role.is_cut { pair.first_level_seconds() } else { f64::NAN }),
@@ -99,7 +97,14 @@ fn kinds(storm: &Storm) -> String {
             ),
         ]
     };
-    let head = ["Kind of pair: median (worst)", "pairs", "p99 of all", "slowest write", "level"];
+    let head = [
+        "Kind of pair: median (worst)",
+        "pairs",
+        "p99 before",
+        "p99, but for cuts",
+        "slowest write",
+        "level",
+    ];
     table(head, kinds.into_iter().map(row))
 }
 
@@ -161,10 +166,8 @@ fn machines(storm: &Storm) -> String {
         let slots = timeline.slots_within(span);
         let mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
         let most = |values: Vec<f64>| values.into_iter().fold(f64::NAN, f64::max);
-        let machine = |it: &Figures, of: fn(&MachineUse) -> u64| {
-            Vec::from_iter(
-                it.machine.get(slots.clone()).into_iter().flatten().map(|it| of(it) as f64),
-            )
+        let machine = |of: fn(&Use) -> f64| {
+            Spread::of(storm.meters().map(|it| (of(&it.during(span)), String::new())))
         };
         let node = |it: &Figures, of: fn(&Slot) -> f64| {
             Vec::from_iter(it.slots.get(slots.clone()).into_iter().flatten().map(of))
@@ -174,29 +177,22 @@ fn machines(storm: &Storm) -> String {
         let of_a_core = |millis: f64| format!("{:.1}%", millis / 10.0 / timeline.slot_seconds);
         [
             name.to_owned(),
-            cell(&each(&|it| mean(machine(it, |it| it.cpu_percent))), percent),
-            cell(&each(&|it| most(machine(it, |it| it.cpu_percent))), percent),
-            cell(&each(&|it| most(machine(it, |it| it.memory_mib << 20))), mib),
+            cell(&machine(Use::busy_percent), percent),
+            cell(&machine(|it| (it.memory_mib << 20) as f64), mib),
             cell(&each(&|it| mean(node(it, |it| it.cpu_millis as f64))), of_a_core),
             cell(&each(&|it| most(node(it, |it| (it.rss_kib << 10) as f64))), mib),
         ]
     };
-    let head = [
-        "Median (most)",
-        "machine's CPU",
-        "at its peak",
-        "machine's memory",
-        "node's CPU",
-        "node's memory",
-    ];
+    let head =
+        ["Median (most)", "machine's CPU", "machine's memory", "node's CPU", "node's memory"];
     table(head, [("before the storm", &timeline.calm), ("in the storm", &timeline.storm)].map(row))
 }
 
 pub(super) fn pairs_csv(storm: &Storm) -> String {
     let head = "pair,cut,writers,offered_per_s,taken_per_s,calm_p50_ms,calm_p99_ms,resync_writes,\
-        resync_p50_ms,resync_p99_ms,all_p99_ms,slowest_ms,slowest_due_s,splits,resync_s,first_level_s,level_s,kills,\
-        a_node_rss_mib,a_machine_cpu_percent,a_machine_mib,\
-        b_node_rss_mib,b_machine_cpu_percent,b_machine_mib\n";
+        resync_p50_ms,resync_p99_ms,unheld_p99_ms,slowest_unheld_ms,slowest_unheld_due_s,slowest_ms,slowest_due_s,\
+        splits,resync_s,first_level_s,level_s,kills,\
+        a_node_rss_mib,a_machine,a_machine_cpu_percent,b_node_rss_mib,b_machine,b_machine_cpu_percent\n";
     let line = |pair: &Pair| {
         let (calm, resyncing) = (pair.latency(|it| &it.calm), pair.latency(|it| &it.resyncing));
         let [a, b] = pair.nodes.map(|node| &node.figures);
@@ -212,7 +208,9 @@ pub(super) fn pairs_csv(storm: &Storm) -> String {
             resyncing.count() as f64,
             resyncing.percentile(50) * 1e3,
             resyncing.percentile(99) * 1e3,
-            pair.latency(|it| &it.all).percentile(99) * 1e3,
+            pair.latency(|it| &it.unheld).percentile(99) * 1e3,
+            slower.unheld.max_seconds() * 1e3,
+            slower.slowest_unheld_at,
             slower.all.max_seconds() * 1e3,
             slower.slowest_at,
             pair.most(|it| it.tally.splits as f64),
@@ -221,11 +219,12 @@ pub(super) fn pairs_csv(storm: &Storm) -> String {
             pair.level_seconds(),
             (a.kills + b.kills) as f64,
         ];
-        for Figures { slots, machine, .. } in [a, b] {
+        for node in pair.nodes {
+            let slots = &node.figures.slots;
             values.extend([
                 slots.iter().map(|slot| slot.rss_kib as f64 / 1024.0).fold(f64::NAN, f64::max),
-                machine.iter().map(|it| it.cpu_percent as f64).sum::<f64>() / machine.len() as f64,
-                machine.iter().map(|it| it.memory_mib as f64).fold(f64::NAN, f64::max),
+                node.machine.into(),
+                storm.use_under(node, &storm.timeline.load).busy_percent(),
             ]);
         }
         let show = |value: &f64| match value.is_finite() {

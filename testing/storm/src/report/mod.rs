@@ -1,21 +1,27 @@
 //! Merges the rooms' outcomes into tables, a plot and a last line.
 
 mod figures;
+mod office;
+mod phases;
 mod plot;
 mod stalls;
 mod targets;
 
 use std::fmt::Write;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use twinvol_rig::Side;
 
+use crate::clock::floor;
 use crate::histogram::Fine;
+use crate::meter::{self, Use};
+use crate::office::Survey;
 use crate::outcome::{Figures, Outcome};
-use crate::plan::{Plan, Role, Timeline};
+use crate::plan::{Plan, Rates, Role, Timeline};
 
 const MAX_PROBLEMS_SHOWN: usize = 20;
 
@@ -32,6 +38,7 @@ struct Storm<'a> {
     /// Also of pairs that are not complete: what they found broken still counts.
     outcomes: &'a [Outcome],
     pairs: Vec<Pair<'a>>,
+    surveys: &'a [Survey],
     /// A line for each node that could not be checked.
     unchecked: Vec<String>,
 }
@@ -60,7 +67,7 @@ impl Pair<'_> {
 }
 
 impl<'a> Storm<'a> {
-    fn new(outcomes: &'a [Outcome]) -> Result<Storm<'a>> {
+    fn new(outcomes: &'a [Outcome], surveys: &'a [Survey]) -> Result<Storm<'a>> {
         let plan = &outcomes.first().context("there are no *.outcome files there")?.plan;
         ensure!(outcomes.iter().all(|it| it.plan == *plan), "these are of different storms");
         let mut rooms = vec![[None; 2]; plan.pairs.into()];
@@ -81,11 +88,36 @@ impl<'a> Storm<'a> {
                 (_, problems) => unchecked.extend(problems.into_iter().flatten()),
             }
         }
-        Ok(Storm { plan, timeline: plan.timeline(), outcomes, pairs, unchecked })
+        Ok(Storm { plan, timeline: plan.timeline(), outcomes, pairs, surveys, unchecked })
     }
 
     fn nodes(&self) -> impl Iterator<Item = &'a Outcome> + Clone {
         self.pairs.iter().flat_map(|pair| pair.nodes)
+    }
+
+    /// One for each machine.
+    fn meters(&self) -> impl Iterator<Item = &'a meter::Record> {
+        self.outcomes.iter().map(|it| &it.figures.machine).filter(|it| !it.is_empty())
+    }
+
+    fn use_under(&self, node: &Outcome, span: &Range<f64>) -> Use {
+        let neighbours = self.outcomes.iter().filter(|it| it.machine == node.machine);
+        Use::sum(&Vec::from_iter(neighbours.map(|it| it.figures.machine.during(span))))
+    }
+
+    fn kind_of(&self, pair: &Pair) -> String {
+        let is_busy = matches!(self.plan.rates, Rates::Each { usual, .. } if pair.role.writes_per_second > usual);
+        format!("{}{}", pair.role.kind(), if is_busy { ", busy" } else { "" })
+    }
+
+    /// Of both nodes, in seconds.
+    fn cpu_per_write(&self, span: &Range<f64>) -> f64 {
+        let within = self.timeline.slots_within(span);
+        let slots = Vec::from_iter(
+            self.nodes().filter_map(|it| it.figures.slots.get(within.clone())).flatten(),
+        );
+        let millis: usize = slots.iter().map(|it| it.cpu_millis).sum();
+        millis as f64 / 1e3 / slots.iter().map(|it| it.latency.count()).sum::<u64>() as f64
     }
 
     fn total(&self, of: impl Fn(&Figures) -> u64) -> u64 {
@@ -156,6 +188,12 @@ impl Spread {
         self.0.get(self.0.len() / 2).map_or(f64::NAN, |(value, _)| *value)
     }
 
+    /// The least value that this share of them does not exceed.
+    fn reached_by(&self, share: f64) -> f64 {
+        let rank = floor((share * self.0.len() as f64).ceil()).saturating_sub(1);
+        self.0.get(rank).map_or(f64::NAN, |(value, _)| *value)
+    }
+
     fn mean(&self) -> f64 {
         self.0.iter().map(|(value, _)| value).sum::<f64>() / self.0.len() as f64
     }
@@ -198,19 +236,22 @@ pub(crate) fn exit_code(breaches: u64, unchecked: usize) -> ExitCode {
     }
 }
 
-pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
-    let storm = Storm::new(outcomes)?;
+pub(crate) fn publish(outcomes: &[Outcome], surveys: &[Survey], out: &Path) -> Result<ExitCode> {
+    let storm = Storm::new(outcomes, surveys)?;
     let targets = targets::judge(&storm);
     let examples = Vec::from_iter(outcomes.iter().flat_map(|node| {
         node.breaches.examples.iter().map(|example| format!("{}: {example}", node.name()))
     }));
     let breaches = outcomes.iter().map(|node| node.breaches.total()).sum();
     let mut text = format!("# {}\n\n{}", storm.title(), figures::tables(&storm));
+    text += &phases::tables(&storm);
     text += &targets::render(&targets);
     let splits = Vec::from_iter(stalls::uncut_splits(&storm).into_iter().map(|it| it.account));
-    let waits = stalls::long_waits(&storm, targets::ONE_WRITERS_LONGEST_WAIT);
+    let waits = stalls::long_waits(&storm, targets::LONGEST_WAIT);
+    let silent = Vec::from_iter(surveys.iter().flat_map(|it| office::unanswered(&storm, it)));
     text += &list("Went alone without a cut", &splits);
     text += &list("One writer, and a long wait", &waits);
+    text += &list("Running, and gave the office no status", &silent);
     text += &list("Not checked", &storm.unchecked);
     text += &list("Broken", &examples);
     let verdict = match (breaches, storm.unchecked.len()) {
@@ -234,7 +275,7 @@ pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
     fs::write(out.join("report.md"), &text)?;
     fs::write(
         out.join("problems.txt"),
-        [storm.unchecked.clone(), examples, splits, waits].concat().join("\n"),
+        [storm.unchecked.clone(), examples, splits, waits, silent].concat().join("\n"),
     )?;
     fs::write(out.join("pairs.csv"), figures::pairs_csv(&storm))?;
     fs::write(out.join("stalls.csv"), stalls::csv(&storm))?;

@@ -4,7 +4,8 @@ use twinvol_rig::plot::{Panel, Plot, Scale};
 
 use super::{Spread, Storm};
 use crate::histogram::Coarse;
-use crate::outcome::{MachineUse, Slot};
+use crate::meter::Use;
+use crate::outcome::Slot;
 
 pub(super) fn over_time(storm: &Storm) -> Plot {
     let timeline = &storm.timeline;
@@ -26,8 +27,12 @@ pub(super) fn over_time(storm: &Storm) -> Plot {
         ];
         Panel { title, scale: Scale::Linear, lines }
     };
-    let machine = |title, of: fn(&MachineUse) -> u64| {
-        spread(title, &|it, slot| it.machine.get(slot).map(|it| of(it) as f64))
+    let machine = |title, of: fn(&Use) -> f64| {
+        spread(title, &|it, slot| {
+            let start = slot as f64 * timeline.slot_seconds;
+            let its = || of(&it.machine.during(&(start..start + timeline.slot_seconds)));
+            (!it.machine.is_empty()).then(its)
+        })
     };
     let phases = [
         ("idle", 0.0),
@@ -67,8 +72,8 @@ pub(super) fn over_time(storm: &Storm) -> Plot {
             spread("A node's memory, MiB", &|it, slot| {
                 it.slots.get(slot).map(|slot| slot.rss_kib as f64 / 1024.0)
             }),
-            machine("A machine's CPU, %", |it| it.cpu_percent),
-            machine("A machine's memory, MiB", |it| it.memory_mib),
+            machine("A machine's CPU, %", Use::busy_percent),
+            machine("A machine's memory, MiB", |it| it.memory_mib as f64),
         ],
     }
 }

@@ -61,8 +61,8 @@ impl Pair<'_> {
     /// Of both machines, by the first's clock, each with its node's name.
     fn stalls(&self) -> Vec<(String, Stall)> {
         let of_node = |(node, ahead): (&crate::outcome::Outcome, f64)| {
-            let moved = |Stall { probe, span }: &Stall| {
-                (node.name(), Stall { probe: *probe, span: span.start - ahead..span.end - ahead })
+            let moved = |it: &Stall| {
+                (node.name(), Stall { span: it.span.start - ahead..it.span.end - ahead, ..*it })
             };
             Vec::from_iter(node.figures.testimony.stalls.iter().map(moved))
         };
@@ -182,7 +182,11 @@ mod tests {
     #[test]
     fn only_a_stall_of_the_right_kind_time_and_length_explains_a_split() {
         let explained = |probe, spans: &[(f64, f64)], cause| {
-            let stalls = Vec::from_iter(spans.iter().map(|it| Stall { probe, span: it.0..it.1 }));
+            let stalls = Vec::from_iter(spans.iter().map(|it| Stall {
+                probe,
+                span: it.0..it.1,
+                port: None,
+            }));
             explains(stalls.iter(), 10.0, cause)
         };
         assert!(explained(Probe::Silence, &[(9.6, 10.5)], Cause::Other));

@@ -1,10 +1,11 @@
 //! Each target, judged on the whole and on the worst pair.
 
-use super::{Pair, Spread, Storm, duration, mib, stalls, table};
+use super::{Pair, Spread, Storm, duration, mib, office, stalls, table};
 use crate::clock::floor;
 use crate::histogram::Fine;
+use crate::office::Survey;
 use crate::outcome::{Breach, Cost, Figures, Outcome, Size};
-use crate::plan::{Rates, Timeline};
+use crate::plan::Timeline;
 
 /// Each node's lone writes, and then each node's mirrored ones. A storm is far too short to fill
 /// a history, so it is the rate that says for how many flaps a backup is recognised.
@@ -13,7 +14,7 @@ const GENERATIONS_PER_SPLIT: f64 = 4.0;
 const MIN_WRITES_FOR_P99: u64 = 100;
 /// A working set goes on filling for a while, and an allocator keeps some slack.
 const GROWTH_ALLOWED: f64 = 1.25;
-pub(super) const ONE_WRITERS_LONGEST_WAIT: f64 = 0.3;
+pub(super) const LONGEST_WAIT: f64 = 1.5;
 
 pub(super) struct Verdict {
     /// `None` if there was nothing to measure.
@@ -98,53 +99,53 @@ fn uncut(storm: &Storm) -> Vec<Target> {
 
 fn one_writer(storm: &Storm) -> Vec<Target> {
     let pairs = || storm.pairs.iter().filter(|pair| !pair.role.both_write());
-    let all = Fine::sum(pairs().flat_map(|pair| pair.nodes).map(|node| &node.figures.all));
-    let target = |name, limit, of: fn(&Fine) -> f64| {
-        let each = Spread::of_pairs(pairs(), |pair| of(&pair.latency(|it| &it.all)));
-        at_most(name, limit, of(&all), &each, duration)
+    let whole = |of: fn(&Figures) -> &Fine| {
+        Fine::sum(pairs().flat_map(|pair| pair.nodes).map(|node| of(&node.figures))).percentile(99)
     };
-    vec![
-        target("With one writer, p99 of all writes is at most 50 ms", 0.05, |it| it.percentile(99)),
-        target(
-            "With one writer, none waits over 300 ms",
-            ONE_WRITERS_LONGEST_WAIT,
-            Fine::max_seconds,
-        ),
-    ]
-}
-
-/// With the clients, and whatever else runs there. The worst is the calm or the storm.
-fn shared_machine(storm: &Storm) -> Vec<Target> {
-    let (Rates::Uneven { .. }, timeline) = (storm.plan.rates, &storm.timeline) else {
-        return Vec::new();
-    };
-    let share = |span| {
-        let slots = storm
-            .outcomes
-            .iter()
-            .filter_map(|it| it.figures.machine.get(timeline.slots_within(span)));
-        let shares = Vec::from_iter(slots.flatten().map(|it| it.cpu_percent as f64 / 100.0));
-        shares.iter().sum::<f64>() / shares.len() as f64
-    };
-    let spells = [(&timeline.calm, "before the storm"), (&timeline.storm, "in the storm")];
-    let each = Spread::of(spells.into_iter().map(|(span, name)| (share(span), name.to_owned())));
-    vec![at_most(
-        "It takes at most 25% of the machine",
-        0.25,
-        share(&timeline.load),
-        &each,
-        percent,
-    )]
-}
-
-fn speeds(storm: &Storm) -> Vec<Target> {
-    let slowdown = Spread::of_pairs(&storm.pairs, |pair| {
+    let millis = if storm.plan.is_in_memory { 10.0 } else { 50.0 };
+    let each = Spread::of_pairs(pairs(), |pair| pair.latency(|it| &it.unheld).percentile(99));
+    let slowdown = Spread::of_pairs(pairs(), |pair| {
         let (during, before) = (pair.latency(|it| &it.resyncing), pair.latency(|it| &it.calm));
         let is_known = during.count().min(before.count()) >= MIN_WRITES_FOR_P99;
         if is_known { during.percentile(99) / before.percentile(99) } else { f64::NAN }
     });
-    let whole_slowdown = storm.latency(|it| &it.resyncing).percentile(99)
-        / storm.latency(|it| &it.calm).percentile(99);
+    let whole_slowdown = whole(|it| &it.resyncing) / whole(|it| &it.calm);
+    let name = format!("With one writer, p99 but for cuts is at most {millis} ms");
+    vec![
+        at_most(&name, millis / 1e3, whole(|it| &it.unheld), &each, duration),
+        at_most("In resyncs it is at most 2x that before", 2.0, whole_slowdown, &slowdown, times),
+    ]
+}
+
+/// The worst is the calm or the storm. A pair's own figure would mostly tell how idle it is.
+fn cpu(storm: &Storm) -> Vec<Target> {
+    let (timeline, of) = (&storm.timeline, |span| storm.cpu_per_write(span));
+    let spells = [(&timeline.calm, "before the storm"), (&timeline.storm, "in the storm")];
+    let each = Spread::of(spells.into_iter().map(|(span, name)| (of(span), name.to_owned())));
+    let micros = |seconds| format!("{:.0} us", seconds * 1e6);
+    vec![at_most(
+        "Both nodes take at most 400 us of CPU for a write",
+        400e-6,
+        of(&timeline.load),
+        &each,
+        micros,
+    )]
+}
+
+fn fleet(storm: &Storm) -> Vec<Target> {
+    let each = |of: &dyn Fn(&Survey) -> f64| {
+        Spread::of(storm.surveys.iter().map(|it| (of(it), format!("at {:.0} s", it.at))))
+    };
+    let seconds = each(&|it| it.seconds);
+    let unlisted = |it: &Survey| (2 * usize::from(storm.plan.pairs)).saturating_sub(it.asked);
+    let missing = each(&|it| (unlisted(it) + office::unanswered(storm, it).len()) as f64);
+    vec![
+        at_most("`fleet status` answers in 2 s", 2.0, seconds.median(), &seconds, duration),
+        never("It has every node that is running", &missing),
+    ]
+}
+
+fn speeds(storm: &Storm) -> Vec<Target> {
     let waits = Spread::of_pairs(&storm.pairs, |pair| pair.most(|it| it.all.max_seconds()));
 
     let resynced = storm.pairs.iter().filter(|pair| pair.role.is_cut && !pair.role.both_write());
@@ -157,8 +158,7 @@ fn speeds(storm: &Storm) -> Vec<Target> {
     };
     let offered = storm.pairs.iter().map(|pair| pair.role.writes_per_second).sum();
     vec![
-        at_most("p99 in resyncs is at most 2x that before", 2.0, whole_slowdown, &slowdown, times),
-        at_most("No write waits over 1.5 s", 1.5, waits.max(), &waits, duration),
+        at_most("No write waits over 1.5 s", LONGEST_WAIT, waits.max(), &waits, duration),
         at_most("Level within 30 s of the last flap", 30.0, first.max(), &first, duration),
         at_most("Level for good within those 30 s", 30.0, level.max(), &level, duration),
         at_most(
@@ -219,12 +219,11 @@ fn sizes(storm: &Storm) -> Vec<Target> {
         }),
         idle("An idle node has at most 32 MiB", f64::from(32 << 20), |it| it.rss_bytes as f64, mib),
         idle("An idle node uses at most 0.1% of a core", 0.001, |it| it.cores, percent),
-        idle("An idle node has at most 6 threads", 6.0, |it| it.threads as f64, count),
     ]
 }
 
 pub(super) fn judge(storm: &Storm) -> Vec<Target> {
-    [promises, uncut, one_writer, speeds, shared_machine, sizes]
+    [promises, uncut, one_writer, speeds, cpu, fleet, sizes]
         .iter()
         .flat_map(|it| it(storm))
         .collect()

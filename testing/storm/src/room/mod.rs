@@ -1,11 +1,11 @@
 //! One room: a node, its client, and whoever watches both. It is the same on one machine as on many.
 
 mod expected;
+mod held;
 mod load;
 mod read_back;
-mod side_channel;
 mod story;
-pub(crate) mod usage;
+mod usage;
 mod watch;
 
 use std::ops::Range;
@@ -17,14 +17,16 @@ use anyhow::{Result, ensure};
 use twinvol_drill::disk::Disk;
 use twinvol_load::Content;
 use twinvol_rig::nbd::Address;
-use twinvol_rig::{Namespace, Node, Settings, Side, join};
+use twinvol_rig::{Namespace, Node, Settings, Side, join, run};
 
 use self::load::{Load, Record, Write};
-use self::side_channel::SideChannel;
 use self::story::{Event, Sending, Story, Summary};
 use crate::clock::Clock;
+use crate::hall::inside;
+use crate::office::Listing;
 use crate::outcome::{Breach, Figures, Outcome};
 use crate::plan::{Plan, Role, Timeline, VOLUME_BYTES};
+use crate::side_channel::SideChannel;
 
 const AFTER_HEAL_SECONDS: f64 = 2.0;
 /// A node notices a cut within this time, and a client notices a kill.
@@ -42,9 +44,9 @@ pub(crate) struct Site {
     pub peer_host: String,
     pub link_port: u16,
     pub side_channel_port: u16,
+    pub admin_port: u16,
     pub config: Vec<String>,
-    /// One room on each machine does.
-    pub watches_machine: bool,
+    pub machine: u16,
 }
 
 pub(crate) struct Room {
@@ -58,7 +60,9 @@ pub(crate) struct Room {
     /// Only a node that is to lose its power has one of these, which is in memory.
     disk: Option<Disk>,
     side_channel: SideChannel,
-    watches_machine: bool,
+    pub link_port: u16,
+    admin_port: u16,
+    machine: u16,
 }
 
 impl Drop for Room {
@@ -82,7 +86,7 @@ impl Room {
         by: Clock,
     ) -> Result<Room> {
         let open = || SideChannel::open(side, &site.peer_host, site.side_channel_port, by);
-        let side_channel = site.namespace.as_ref().map_or_else(open, |room| room.enter(open))?;
+        let side_channel = inside(site.namespace.as_ref(), open)?;
         let theirs = side_channel.swap(&(plan.clone(), pair))?;
         ensure!(theirs == (plan.clone(), pair), "the other room was given another command");
         let role = plan.role(pair);
@@ -103,6 +107,7 @@ impl Room {
         });
         let init = node.try_init();
         ensure!(init.succeeded(), "init failed: {}", init.stderr.trim());
+        node.configure(&format!("admin = '0.0.0.0:{}'", site.admin_port));
         node.settings.config.iter().for_each(|toml| node.configure(toml));
         node.trust(side_channel.swap(&init.stdout)?.trim());
         node.spawn();
@@ -119,17 +124,34 @@ impl Room {
             node,
             disk,
             side_channel,
-            watches_machine: site.watches_machine,
+            link_port: site.link_port,
+            admin_port: site.admin_port,
+            machine: site.machine,
         };
         let state = room.wait_for(&["connected"], by.until(0.0));
         ensure!(state == "connected", "at the start it was {state}: {}", room.node.log_tail(2));
         Ok(room)
     }
 
+    /// Admits the office's `key`. The office reaches this room at `host`.
+    pub(crate) fn enrol(&self, key: &str, host: &str) -> Result<Listing> {
+        let twinvol = |before: [&str; 2], after: &[&str]| {
+            let Settings { binary, dir, .. } = &self.node.settings;
+            let output = run(self.node.command(binary).args(before).arg(dir).args(after));
+            ensure!(output.succeeded(), "{} failed: {}", before.join(" "), output.stderr.trim());
+            Ok(output.stdout.trim().to_owned())
+        };
+        twinvol(["operator", "add"], &["office", key, "--read-only"])?;
+        let line =
+            twinvol(["fleet", "line"], &["--address", &format!("{host}:{}", self.admin_port)])?;
+        Ok(Listing { pair: self.pair, side: self.side.index(), line })
+    }
+
     pub(crate) fn run(self, clock: Clock) -> Outcome {
-        let mut outcome = Outcome::new(&self.plan, self.pair, self.side);
+        let mut outcome = Outcome::new(&self.plan, self.pair, self.side, self.machine);
         outcome.trouble =
             self.run_and_check(clock, &mut outcome).err().map(|error| format!("{error:#}"));
+        outcome.figures.check_seconds = clock.now() - self.timeline.end;
         outcome
     }
 
@@ -147,6 +169,10 @@ impl Room {
         self.measure(&record, &summary, &mut outcome.figures);
         outcome.figures.first_level_seconds =
             story.level_from(timeline.storm.end).map(|at| at - timeline.storm.end);
+        outcome.figures.downs = story.downs();
+        let flaps = timeline.flaps_until_next().filter(|_| role.is_cut);
+        outcome.figures.recoveries =
+            flaps.map(|(cut, next)| story::recovery(&story.events, cut, next)).collect();
         outcome.breaches.absorb(std::mem::take(&mut record.breaches));
         self.judge(&record, &story, outcome);
         watched?;
@@ -162,6 +188,8 @@ impl Room {
         let timeline = &self.timeline;
         let after_heal = |flap: &Range<f64>| flap.end..flap.end + AFTER_HEAL_SECONDS;
         let after_heals = Vec::from_iter(timeline.flaps.iter().map(after_heal));
+        let cuts = if self.role.is_cut { &timeline.flaps[..] } else { &[] };
+        let held = held::spells(cuts, &summary.apart, &record.writes);
         for &Write { due, answered } in &record.writes {
             let latency = answered - due;
             if latency > figures.all.max_seconds() {
@@ -175,9 +203,13 @@ impl Room {
             if timeline.calm.contains(&due) {
                 figures.calm.add(latency);
             }
-            if self.role.is_cut && overlaps(&timeline.flaps, due..answered) {
+            if overlaps(&held, due..answered) {
                 continue;
             }
+            if latency > figures.unheld.max_seconds() {
+                figures.slowest_unheld_at = due;
+            }
+            figures.unheld.add(latency);
             if overlaps(&summary.resyncing, due..due) {
                 figures.resyncing.add(latency);
             }

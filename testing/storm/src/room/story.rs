@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use crate::clock::Clock;
-use crate::outcome::{Cause, Parting, Tally};
+use crate::outcome::{Cause, Parting, Recovery, Tally};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Event {
@@ -58,6 +58,8 @@ pub(super) struct Story {
     line: String,
     clock: Clock,
     pub events: Vec<(f64, Event)>,
+    /// When it had opened its store.
+    starts: Vec<f64>,
 }
 
 /// The blocks that a resync set out to send, and the time since the pair was last level.
@@ -84,15 +86,18 @@ impl Story {
             line: String::new(),
             clock,
             events: vec![],
+            starts: vec![],
         })
     }
 
     pub(super) fn catch_up(&mut self) {
         while self.log.read_line(&mut self.line).is_ok() && self.line.ends_with('\n') {
             if let Some((time, message)) = self.line.trim_end().split_once(' ')
-                && let (Ok(time), Some(event)) = (humantime::parse_rfc3339(time), parse(message))
+                && let Ok(time) = humantime::parse_rfc3339(time)
             {
-                self.events.push((self.clock.time_of(time), event));
+                let time = self.clock.time_of(time);
+                self.events.extend(parse(message).map(|event| (time, event)));
+                self.starts.extend(message.starts_with("opened the store").then_some(time));
             }
             self.line.clear();
         }
@@ -109,9 +114,33 @@ impl Story {
         self.events.iter().find(|it| it.0 >= start && it.1 == Event::Level).map(|it| it.0)
     }
 
+    pub(super) fn downs(&self) -> Vec<Range<f64>> {
+        let until = |at| self.starts.iter().copied().find(|&it| it > at).unwrap_or(f64::INFINITY);
+        self.events.iter().filter(|it| it.1 == Event::Killed).map(|it| it.0..until(it.0)).collect()
+    }
+
     pub(super) fn first(&self, wanted: Event) -> Option<f64> {
         self.events.iter().find(|(_, event)| *event == wanted).map(|&(time, _)| time)
     }
+}
+
+/// `next` is when the link is cut again.
+pub(super) fn recovery(events: &[(f64, Event)], cut: &Range<f64>, next: f64) -> Recovery {
+    let within = |span: Range<f64>| events.iter().filter(move |it| span.contains(&it.0));
+    let left = within(cut.clone()).find(|it| matches!(it.1, Event::Separated(_)));
+    // A lossy cut may let a pair meet before the heal.
+    let at_heal = within(f64::NEG_INFINITY..cut.end).next_back().map(|it| it.1);
+    let is_level = at_heal == Some(Event::Level);
+    let has_met = is_level || matches!(at_heal, Some(Event::Mirroring | Event::Sending(_)));
+    let until = |is_done: bool, wanted: Event| match within(cut.end..next).find(|it| it.1 == wanted)
+    {
+        _ if is_done => 0.0,
+        event => event.map_or(f64::INFINITY, |it| it.0 - cut.end),
+    };
+    let (met, level) = (until(has_met, Event::Mirroring), until(is_level, Event::Level));
+    let sent = |it: &(f64, Event)| if let Event::Sending(blocks) = it.1 { blocks } else { 0 };
+    let blocks = within(cut.end..next.min(cut.end + level)).map(sent).sum();
+    Recovery { alone: left.map_or(f64::NAN, |it| it.0 - cut.start), met, level, blocks }
 }
 
 /// Only what happened within `span` is counted.
@@ -194,5 +223,10 @@ mod tests {
         assert_eq!(summary.resyncing, [2.0..5.0, 6.0..9.0]);
         assert_eq!(summary.sendings, [(300, 0.0..4.0), (1, 0.0..8.0)]);
         assert_eq!(summary.level_since, Some(9.0));
+        let [first, second] = [(-1.0..1.5, 4.5), (4.5..5.5, 20.0)].map(|(cut, next)| {
+            let Recovery { alone, met, level, blocks } = recovery(&events, &cut, next);
+            (alone, met, level, blocks)
+        });
+        assert_eq!([first, second], [(1.0, 1.5, f64::INFINITY, 300), (0.5, 1.5, 3.5, 1)]);
     }
 }

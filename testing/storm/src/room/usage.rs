@@ -1,15 +1,15 @@
-//! What a node, and the machine under it, are using.
+//! What a node is using.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 use twinvol_rig::Node;
 
-use crate::outcome::{Cost, MachineUse, Size};
+use crate::meter::field;
+use crate::outcome::{Cost, Size};
 
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
@@ -20,10 +20,6 @@ pub(super) struct Reading {
     pub rss_bytes: u64,
     own_bytes: u64,
     threads: u64,
-}
-
-fn field(text: &str, key: &str) -> Option<u64> {
-    text.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
 }
 
 impl Reading {
@@ -61,32 +57,4 @@ pub(super) fn size(node: &Node, at: f64) -> Option<Size> {
         size.metadata_bytes += if holds_data { 0 } else { bytes };
     }
     Some(size)
-}
-
-/// One line of /proc/meminfo.
-pub(crate) fn memory_bytes(key: &str) -> Result<u64> {
-    Ok(field(&fs::read_to_string("/proc/meminfo")?, key).context("an odd /proc/meminfo")? << 10)
-}
-
-/// The machine's ticks so far.
-#[derive(Default)]
-pub(super) struct Machine {
-    all: u64,
-    idle: u64,
-}
-
-impl Machine {
-    /// Since the last call.
-    pub(super) fn read(&mut self) -> Option<MachineUse> {
-        let stat = fs::read_to_string("/proc/stat").ok()?;
-        // user, nice, system, idle, iowait, irq, softirq, steal
-        let ticks =
-            Vec::from_iter(stat.split_whitespace().skip(1).take(8).flat_map(str::parse::<u64>));
-        let now = Machine { all: ticks.iter().sum(), idle: ticks.get(3)? + ticks.get(4)? };
-        let (all, idle) = (now.all.saturating_sub(self.all), now.idle.saturating_sub(self.idle));
-        *self = now;
-        let used = memory_bytes("MemTotal:").ok()? - memory_bytes("MemAvailable:").ok()?;
-        let cpu_percent = 100 * all.saturating_sub(idle) / all.max(1);
-        Some(MachineUse { cpu_percent, memory_mib: used >> 20 })
-    }
 }

@@ -8,7 +8,7 @@ use twinvol_drill::disk::Unflushed;
 
 use super::Room;
 use super::story::{Event, Story};
-use super::usage::{self, Machine, Reading};
+use super::usage::{self, Reading};
 use crate::clock::{Clock, floor};
 use crate::outcome::{Breach, Outcome, Slot};
 
@@ -61,7 +61,7 @@ impl Room {
         outcome: &mut Outcome,
     ) -> Result<()> {
         let Outcome { figures, breaches, .. } = outcome;
-        let (mut machine, mut slot_began, mut idle_began) = (Machine::default(), None, None);
+        let (mut slot_began, mut idle_began) = (None, None);
         let read = || Reading::of(&self.node, clock.now());
         for (time, duty) in self.duties() {
             clock.sleep_until(time);
@@ -76,7 +76,7 @@ impl Room {
                 self.node.spawn();
             }
             match duty {
-                Duty::BeginSlots => (slot_began, _) = (read(), machine.read()),
+                Duty::BeginSlots => slot_began = read(),
                 Duty::EndSlot => {
                     let now = read();
                     let cpu_seconds = now.map_or(0.0, |now| now.cpu_seconds_since(slot_began));
@@ -86,7 +86,6 @@ impl Room {
                         ..Slot::default()
                     });
                     slot_began = now;
-                    figures.machine.extend(self.watches_machine.then(|| machine.read()).flatten());
                 }
                 Duty::BeginIdle => idle_began = read(),
                 Duty::EndIdle(index) => {

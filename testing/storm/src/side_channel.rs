@@ -1,5 +1,5 @@
-//! The line between a pair's two rooms, which no cut touches. It carries only facts, each at a
-//! fixed point of the storm: a public key, what was written, an image of the volume.
+//! The line to the pair's other room or to the office, which no cut touches. It carries only facts,
+//! each at a fixed point of the storm: a public key, what was written, an image of the volume.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream, ToSocketAddrs};
@@ -18,14 +18,14 @@ const DIAL_LIMIT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(600);
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 
-pub(super) struct SideChannel {
+pub(crate) struct SideChannel {
     stream: TcpStream,
     side: Side,
 }
 
 impl SideChannel {
     /// Gives up when the clock reaches zero.
-    pub(super) fn open(
+    pub(crate) fn open(
         side: Side,
         peer_host: &str,
         port: u16,
@@ -47,13 +47,17 @@ impl SideChannel {
                 last => break last.with_context(|| format!("{peer_host} never came up"))?,
             }
         };
+        SideChannel::over(stream, side)
+    }
+
+    pub(crate) fn over(stream: TcpStream, side: Side) -> Result<SideChannel> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
         Ok(SideChannel { stream, side })
     }
 
     /// Returns the other room's value, so neither room passes this point before the other.
-    pub(super) fn swap<T: Serialize + DeserializeOwned>(&self, ours: &T) -> Result<T> {
+    pub(crate) fn swap<T: Serialize + DeserializeOwned>(&self, ours: &T) -> Result<T> {
         // If both sent first, two large messages would block each other.
         let theirs = match self.side {
             Side::A => self.send(ours).and_then(|()| self.receive()),
@@ -62,13 +66,13 @@ impl SideChannel {
         theirs.context("the other room has gone")
     }
 
-    fn send(&self, value: &impl Serialize) -> Result<()> {
+    pub(crate) fn send(&self, value: &impl Serialize) -> Result<()> {
         let bytes = postcard::to_stdvec(value)?;
         let length = u32::try_from(bytes.len())?.to_le_bytes();
         Ok((&self.stream).write_all(&[&length, &bytes[..]].concat())?)
     }
 
-    fn receive<T: DeserializeOwned>(&self) -> Result<T> {
+    pub(crate) fn receive<T: DeserializeOwned>(&self) -> Result<T> {
         let mut length = [0; 4];
         (&self.stream).read_exact(&mut length)?;
         let length = u32::from_le_bytes(length);

@@ -1,0 +1,18 @@
+//! What head office saw.
+
+use super::Storm;
+use crate::office::Survey;
+
+/// The clocks of two machines differ by less.
+const SLACK_SECONDS: f64 = 0.1;
+
+/// A line for each node that was running, and yet gave this survey no status.
+pub(super) fn unanswered(storm: &Storm, survey: &Survey) -> Vec<String> {
+    let (from, until) = (survey.at - SLACK_SECONDS, survey.at + survey.seconds + SLACK_SECONDS);
+    let line = |(pair, side, why): &(u16, usize, String)| {
+        let node = storm.outcomes.iter().find(|it| (it.pair, it.side) == (*pair, *side))?;
+        let was_down = node.figures.downs.iter().any(|it| it.start < until && from < it.end);
+        (!was_down).then(|| format!("{} at {:.1} s: {why}", node.name(), survey.at))
+    };
+    survey.silent.iter().filter_map(line).collect()
+}
