@@ -96,6 +96,10 @@ impl Browser {
         ));
     }
 
+    pub(crate) fn open_file(&mut self, path: &Path) {
+        self.call("Page.navigate", json!({ "url": format!("file://{}", path.display()) }));
+    }
+
     /// In `script`, `all(selector)` lists elements and `text(selector)` is what they show.
     pub(crate) fn evaluate(&mut self, script: &str) -> Value {
         let expression = format!(

@@ -5,10 +5,12 @@
 //!
 //! - [`entry`] is the format of a line, and [`chain`] reads and checks lines.
 //! - [`writer`] is the daemon's thread that appends and syncs.
+//! - [`piece`] is how head office gets it.
 //! - [`Audit`] is what `twinvol audit` finds, and [`words`] puts that in sentences.
 
 mod chain;
 mod entry;
+pub mod piece;
 pub mod words;
 pub mod writer;
 
@@ -42,6 +44,8 @@ pub struct Audit {
     pub pinned_entry: Option<u64>,
     /// The remains of a write that a crash interrupted. They are no fault.
     pub torn_bytes: u64,
+    #[serde(skip)]
+    pub count: u64,
     pub entries: Vec<Entry>,
     /// These took effect, and are safe in the store until the log takes them.
     pub waiting: Vec<Event>,
@@ -78,6 +82,17 @@ pub fn last_settings(
 impl Audit {
     /// The witness must be older than this call, since the log runs ahead of the store.
     pub fn of(path: &Path, witness: Option<Witness>, pin: Option<Hash>) -> io::Result<Audit> {
+        Audit::keeping(path, witness, pin, |_| true)
+    }
+
+    /// The same, with only some of the `entries`.
+    pub(crate) fn keeping(
+        path: &Path,
+        witness: Option<Witness>,
+        pin: Option<Hash>,
+        keeps: impl Fn(&Event) -> bool,
+    ) -> io::Result<Audit> {
+        let mut logged = Logged::default();
         let mut audit = Audit { checked_against_store: witness.is_some(), ..Audit::default() };
         let Witness { anchor, deeds } = witness.unwrap_or_default();
         let (mut unseen, mut end) = (Unseen::new(&deeds), Anchor::default());
@@ -88,23 +103,22 @@ impl Audit {
             let _ = file.sync_data();
             let mut chain = Chain::new(BufReader::new(file), end, length, anchor.bytes);
             while let Some(line) = chain.next_line()? {
-                match line {
-                    Line::Sound(entry) => audit.entries.push(entry),
+                let entry = match line {
+                    Line::Sound(entry) => entry,
                     Line::Unsound(entry) => {
                         audit.faults.push(format!(
                             "entry {} does not follow from the one before: it was changed, or \
                              entries were put in or taken out just before it",
                             entry.number
                         ));
-                        audit.entries.push(entry);
+                        entry
                     }
                     Line::Garbage => {
                         let after = chain.at.entries;
                         audit.faults.push(format!("a line after entry {after} is not an entry"));
                         continue;
                     }
-                }
-                let entry = audit.entries.last().expect("it was just pushed");
+                };
                 if let Some(Act::Break { expected_entries, expected_head }) = entry.event.act() {
                     breaks.push(format!(
                         "entry {} records that the log was found cut short, replaced or removed; \
@@ -121,6 +135,9 @@ impl Audit {
                     breaks.clear();
                     audit.pinned_entry = Some(entry.number);
                 }
+                entry.event.take_into(&mut logged);
+                audit.count += 1;
+                audit.entries.extend(keeps(&entry.event).then_some(entry));
             }
             (end, audit.torn_bytes) = (chain.at, length - chain.at.bytes);
         }
@@ -140,8 +157,6 @@ impl Audit {
                 hex::encode(pin)
             ));
         }
-        let mut logged = Logged::default();
-        audit.entries.iter().for_each(|entry| _ = entry.event.take_into(&mut logged));
         Ok(Audit {
             intact: audit.faults.is_empty(),
             head: hex::encode(end.head),

@@ -8,6 +8,11 @@ use crate::report::access::{lost_writes, unheard_writes};
 
 /// One line, safe for a terminal whatever has been done to the log.
 pub fn line(event: &Event) -> String {
+    format!("{}  {:<17}  {}", event.time, event.name, sentence(event))
+        .replace(char::is_control, "?")
+}
+
+pub(crate) fn sentence(event: &Event) -> String {
     // Another version may have logged events or facts that this one has no words for.
     let (act, mut unknown) = (event.act(), event.facts.clone());
     if let Some(act) = &act {
@@ -17,8 +22,7 @@ pub fn line(event: &Event) -> String {
         unknown.retain(|name, _| !known.contains_key(name) || (is_old_force && name == "force"));
     }
     let unknown = (!unknown.is_empty()).then(|| serde_json::Value::from(unknown).to_string());
-    let sentence = Vec::from_iter(act.as_ref().map(describe).into_iter().chain(unknown)).join(" ");
-    format!("{}  {:<17}  {sentence}", event.time, event.name).replace(char::is_control, "?")
+    Vec::from_iter(act.as_ref().map(describe).into_iter().chain(unknown)).join(" ")
 }
 
 fn describe(act: &Act) -> String {

@@ -121,12 +121,7 @@ impl Pair {
     fn new(pair: String, nodes: Vec<Member>) -> Pair {
         let reports: Vec<_> = nodes.iter().filter_map(|node| node.status.as_ref()).collect();
         let mut problems: Vec<_> = nodes.iter().flat_map(Member::problems).collect();
-        if nodes.len() == 1 && !reports.is_empty() {
-            problems.push("the inventory has only one of its nodes; add the other's line".into());
-        }
-        if are_strangers(&reports) {
-            problems.push(STRANGERS.into());
-        }
+        problems.extend(inventorys_mistake(&nodes, &reports));
         let condition = Condition::of(&reports, !problems.is_empty());
         // No node can report that, and a worse condition would hide it.
         if condition != Condition::Diverging && condition::are_diverging(&reports) {
@@ -135,6 +130,14 @@ impl Pair {
         let unmirrored_bytes = condition::unmirrored_bytes(&reports);
         let all_seen = reports.len() > 1 || reports.iter().any(|it| it.status.linked);
         Pair { pair, condition, unmirrored_bytes, all_seen, problems, nodes }
+    }
+
+    /// Why these are not two nodes of one pair that have both answered.
+    pub(super) fn gaps(&self) -> impl Iterator<Item = String> {
+        let reports = Vec::from_iter(self.answering().map(|(_, report)| report));
+        let errors =
+            self.nodes.iter().flat_map(|it| Some(format!("{}: {}", it.name(), it.error.as_ref()?)));
+        errors.chain(inventorys_mistake(&self.nodes, &reports))
     }
 
     /// The nodes that answered.
@@ -212,14 +215,11 @@ impl Pair {
 
     /// A line for each copy that may hold sales: what it pins, and whether it is settled.
     pub fn kept_copies(&self) -> impl Iterator<Item = String> {
-        self.copies()
-            .into_iter()
-            .filter(|it| !it.replica && (!it.in_flight || it.may_hold_sales))
-            .map(|copy| {
-                let pinned = self.answering().map(|(_, report)| report.pinned_bytes(copy)).max();
-                let standing = if copy.settled.is_some() { "settled" } else { "unsettled" };
-                format!("copy {} is {standing}, and pins {}", copy.id, size(pinned.unwrap_or(0)))
-            })
+        self.copies().into_iter().filter(|it| it.needs_settling()).map(|copy| {
+            let pinned = self.answering().map(|(_, report)| report.pinned_bytes(copy)).max();
+            let standing = if copy.settled.is_some() { "settled" } else { "unsettled" };
+            format!("copy {} is {standing}, and pins {}", copy.id, size(pinned.unwrap_or(0)))
+        })
     }
 
     /// On either node, oldest first.
@@ -232,6 +232,13 @@ impl Pair {
         }
         copies
     }
+}
+
+fn inventorys_mistake(nodes: &[Member], reports: &[&Report]) -> Option<String> {
+    if nodes.len() == 1 && !reports.is_empty() {
+        return Some("the inventory has only one of its nodes; add the other's line".into());
+    }
+    are_strangers(reports).then(|| STRANGERS.into())
 }
 
 const STRANGERS: &str = "neither of these two nodes trusts the other's key; correct the \

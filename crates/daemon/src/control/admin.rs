@@ -74,7 +74,7 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
 /// In particular, no operator can read the volume's contents or change keys from afar.
 fn authorise(operator: &Operator, query: &Query) -> Result<()> {
     match query {
-        Query::Status | Query::Preview(_) | Query::Succession => {}
+        Query::Status | Query::Preview(_) | Query::Succession | Query::Log(_) => {}
         Query::Diff { max_ranges } => {
             ensure!(*max_ranges <= MAX_RANGES, "ask for at most {MAX_RANGES} ranges");
         }
@@ -133,6 +133,7 @@ mod tests {
                 [false, false],
             ),
             (Query::Succession, [true, true]),
+            (Query::Witness, [false, false]),
             (Query::Set(vec!["reserve=5%".parse().unwrap()]), [false, true]),
             (Query::Set(vec!["nbd_insecure=true".parse().unwrap()]), [false, false]),
             (Query::TakeBackups { outage: None }, [false, false]),

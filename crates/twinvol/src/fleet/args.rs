@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::Resettable;
+use clap::builder::{NonEmptyStringValueParser, Resettable};
 use clap::{Args, Id, Subcommand};
 use twinvol_host::directory::settings::{HostPort, check_name};
 use twinvol_mirror::CopyId;
@@ -37,6 +37,8 @@ pub(crate) enum FleetCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Archive and check every audit log, and list each divergence and loss; exit 1 if any is not closed
+    Audit(Audit),
     /// Choose the winner in many diverged pairs; each loser's writes are kept as a copy
     Resolve(Resolve),
     /// Destroy settled copies in many pairs
@@ -113,6 +115,36 @@ pub(crate) struct Action {
 }
 
 #[derive(Args)]
+pub(crate) struct Audit {
+    #[command(flatten)]
+    pub(super) fleet: Fleet,
+    /// The pairs to audit, unless --all is given; * and ? are wildcards
+    #[arg(value_name = "PAIR", required_unless_present = "all")]
+    pub(super) pairs: Vec<String>,
+    /// Audit every pair, and report any that only the archive has
+    #[arg(long, conflicts_with = "pairs")]
+    pub(super) all: bool,
+    /// Where the logs are kept from one audit to the next
+    #[arg(long, value_name = "FOLDER")]
+    pub(super) archive: PathBuf,
+    /// Leave out the cases that were closed before this day, like 2027-01-31
+    #[arg(long, value_name = "DATE", value_parser = day)]
+    pub(super) since: Option<String>,
+    /// Also write the report as a web page
+    #[arg(long, value_name = "FILE")]
+    pub(super) html: Option<PathBuf>,
+    /// Close the unexplained cases for good, and say why
+    #[arg(long, value_name = "REASON", value_parser = NonEmptyStringValueParser::new())]
+    pub(super) accept: Option<String>,
+    /// Do not ask before accepting
+    #[arg(long, requires = "accept")]
+    pub(super) yes: bool,
+    /// Print JSON
+    #[arg(long)]
+    pub(super) json: bool,
+}
+
+#[derive(Args)]
 pub(crate) struct Resolve {
     #[command(flatten)]
     pub(super) action: Action,
@@ -121,6 +153,12 @@ pub(crate) struct Resolve {
     pub(super) winner: String,
     #[command(flatten)]
     pub(super) terms: Terms,
+}
+
+/// Its start in UTC, as the audit log would write that.
+fn day(text: &str) -> Result<String, &'static str> {
+    let start = format!("{text}T00:00:00.000Z");
+    humantime::parse_rfc3339(&start).map(|_| start).map_err(|_| "write a day like 2027-01-31")
 }
 
 fn timeout(text: &str) -> Result<Duration, &'static str> {

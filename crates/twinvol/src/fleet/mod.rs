@@ -1,6 +1,7 @@
 //! `twinvol fleet`.
 
 mod args;
+mod audit;
 mod tables;
 
 use std::path::{Path, PathBuf};
@@ -33,6 +34,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Keygen(file) => keygen(&file.path()?),
         FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
         FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
+        FleetCommand::Audit(args) => audit::audit(&args),
         FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
         FleetCommand::Set(action) => set(action),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use twinvol_admin::fleet::audit::Case;
 use twinvol_admin::fleet::steps::{Outcome, Step};
 use twinvol_admin::fleet::survey::{Member, Pair};
 use twinvol_admin::report::Report;
@@ -71,6 +72,20 @@ pub(super) fn steps(steps: &[Step]) -> String {
     let totals = (steps.chunk_by(|one, other| one.outcome == other.outcome))
         .map(|alike| format!("{} {}", alike.len(), alike[0].outcome.name()));
     format!("{}\nIn all: {}.", rows.join("\n"), Vec::from_iter(totals).join(", "))
+}
+
+pub(super) fn cases<'a>(cases: impl Iterator<Item = &'a Case>) -> String {
+    let row = |case: &Case| {
+        let by = case.settled_by.as_deref().unwrap_or("-");
+        let steps = case.steps.iter().map(|step| match &step.time {
+            Some(time) => format!("\n    {time}  {}", step.text),
+            None => format!("\n    {}", step.text),
+        });
+        let rest = by.to_owned() + &String::from_iter(steps);
+        [&*case.pair, case.kind.into(), case.standing.into(), &rest].map(String::from)
+    };
+    let heading = ["PAIR", "CASE", "STANDING", "SETTLED BY"].map(String::from);
+    align([heading].into_iter().chain(cases.map(row)).collect()).join("\n")
 }
 
 fn align<const N: usize>(rows: Vec<[String; N]>) -> Vec<String> {

@@ -3,6 +3,7 @@
 //! They are drawn here, as HTML and SVG, and a small script fetches them again. Names and messages
 //! come from other machines. `maud` escapes all that it is given, and nothing here may bypass that.
 
+mod audit;
 mod fleet;
 mod history;
 mod map;
@@ -12,6 +13,7 @@ use maud::{DOCTYPE, Markup, html};
 use twinvol_host::units;
 use twinvol_mirror::{State, Status};
 
+pub use self::audit::audit;
 pub use self::fleet::fleet;
 pub use self::pair::{node, pair};
 use crate::http::server::Reply;
@@ -21,9 +23,11 @@ use crate::report::Progress;
 /// a proxy can put them under any prefix.
 pub(crate) const PAIR_PATH: &str = "/pair-";
 
+const STYLE: &str = include_str!("style.css");
+
 pub fn asset(path: &str) -> Option<Reply> {
     Some(match path {
-        "/style.css" => Reply::found("text/css; charset=utf-8", include_str!("style.css")),
+        "/style.css" => Reply::found("text/css; charset=utf-8", STYLE),
         "/refresh.js" => Reply::found("text/javascript; charset=utf-8", include_str!("refresh.js")),
         "/icon.svg" => Reply::found("image/svg+xml", include_str!("icon.svg")),
         _ => return None,
