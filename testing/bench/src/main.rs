@@ -64,6 +64,9 @@ struct Cli {
     /// Has the nodes trace each write, so that `cycle` and `full` show where the time goes
     #[arg(long, global = true)]
     trace: bool,
+    /// Fills each block with one word, so that the file system in experiments/thin holds a split of the full size
+    #[arg(long, global = true)]
+    plain_blocks: bool,
     #[command(flatten)]
     company: company::Args,
     #[command(flatten)]
@@ -231,6 +234,7 @@ impl Cli {
     /// What was measured before a failure is still reported.
     fn measure(&self) -> Result<()> {
         std::fs::create_dir_all(&self.out)?;
+        self.plain_blocks.then(load::Content::make_plain);
         let mut report = Report::default();
         let outcome = (0..self.repeats).try_for_each(|_| self.run(&self.part, &mut report));
         let mut text = report.render();

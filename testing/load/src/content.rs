@@ -5,7 +5,7 @@
 //! damaged, misplaced or left by another run is told apart from every write.
 
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use fastrand::Rng;
@@ -16,6 +16,9 @@ pub const SECTORS_PER_BLOCK: u32 = 8;
 pub const BLOCK_BYTES: usize = SECTOR_BYTES * SECTORS_PER_BLOCK as usize;
 
 const OFFSET: std::ops::Range<usize> = 4..12;
+const PLAIN: u64 = u64::from_be_bytes(*b"no noise");
+
+static SALT: OnceLock<u64> = OnceLock::new();
 
 /// What a sector or a block holds: the data of one write, or one of the constants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,8 +65,12 @@ pub struct Content {
 impl Content {
     /// For data that no other process has to recognise.
     pub fn of_this_process() -> Content {
-        static SALT: LazyLock<u64> = LazyLock::new(|| Rng::new().u64(..));
-        Content { salt: *SALT }
+        Content { salt: *SALT.get_or_init(|| Rng::new().u64(..)) }
+    }
+
+    /// Each block of this process's data is then one word, over and over: its tag and its number.
+    pub fn make_plain() {
+        SALT.set(PLAIN).expect("no data has been made yet");
     }
 
     pub fn make(self, tag: Tag, offset: u64, bytes: usize) -> Vec<u8> {
@@ -79,6 +86,11 @@ impl Content {
         let of_write = Rng::with_seed(self.salt ^ u64::from(tag.0) << 32).u64(..);
         for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(data.chunks_mut(SECTOR_BYTES))
         {
+            if self.salt == PLAIN {
+                let word = u64::from(tag.0) | (offset / BLOCK_BYTES as u64) << 32;
+                sector.as_chunks_mut().0.fill(word.to_le_bytes());
+                continue;
+            }
             Rng::with_seed(of_write ^ offset).fill(sector);
             sector[..4].copy_from_slice(&tag.0.to_le_bytes());
             sector[OFFSET].copy_from_slice(&offset.to_le_bytes());
