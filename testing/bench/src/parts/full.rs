@@ -15,7 +15,7 @@ use twinvol_rig::{Node, PATIENCE, Side, join};
 
 use super::cycle::RESOLVE_MOVED;
 use super::phase;
-use crate::forged::FULL_SPLIT_BLOCKS;
+use crate::forged::{FULL_SPLIT_BLOCKS, on_both};
 use crate::load::{Action, Endpoint, Pattern, Record, Spec, Tag, check, now, scatter};
 use crate::power::Power;
 use crate::report::Measure::{self, Higher, Lower};
@@ -184,11 +184,8 @@ fn one_side_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) 
     sheet.key(Lower("peak RSS since, MiB"), depot.peak_rss_mib().max(mib(target_rss)));
     report_level(args, level_at - healed_at, sheet);
 
-    let mut checked = 0;
-    for node in depot.pair.nodes() {
-        let volume = changes.contents(0..args.blocks).chain(record.contents());
-        checked += check(&node.settings.name, &Endpoint::volume_of(node), volume)?;
-    }
+    let volume = changes.contents(0..args.blocks).chain(record.contents());
+    let checked = check_both(depot, "volume", |it| Ok(Endpoint::volume_of(it)), volume)?;
     sheet.key(Higher("blocks read back and right"), checked as f64);
     Ok(())
 }
@@ -254,17 +251,29 @@ fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> R
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib().max(rss));
     report_level(args, level_at - first_healed_at, sheet);
 
-    let mut checked = 0;
-    for node in depot.pair.nodes() {
-        let name = &node.settings.name;
-        let volume = winner.contents(all.clone()).chain(record.contents());
-        let volume = volume.chain(earlier.iter().copied());
-        checked += check(&format!("{name}'s volume"), &Endpoint::volume_of(node), volume)?;
-        let copy = loser.contents(all.clone());
-        checked += check(&format!("the copy on {name}"), &copy_on(node)?, copy)?;
-    }
+    let volume = winner.contents(all.clone()).chain(record.contents()).chain(earlier);
+    let checked = check_both(depot, "volume", |it| Ok(Endpoint::volume_of(it)), volume)?
+        + check_both(depot, "copy", copy_on, loser.contents(all))?;
     sheet.key(Higher("blocks read back and right"), checked as f64);
     Ok(())
+}
+
+/// At once, and in the order of the blocks, or the map's pages would make this take longer than the split.
+fn check_both(
+    depot: &Depot,
+    what: &str,
+    export_of: fn(&Node) -> Result<Endpoint>,
+    expected: impl Iterator<Item = (u64, Tag)>,
+) -> Result<usize> {
+    let mut expected = Vec::from_iter(expected);
+    expected.sort_unstable_by_key(|it| it.0);
+    on_both(|side| {
+        let (what, node) = (format!("{}'s {what}", side.name()), depot.pair.node(side));
+        let checked = check(&what, &export_of(node)?, expected.iter().copied())?;
+        eprintln!("{:4} s: {checked} blocks of {what} are right", now().as_secs());
+        Ok(())
+    })?;
+    Ok(2 * expected.len())
 }
 
 fn report_phases(
