@@ -69,7 +69,7 @@ The choices in this table were weighed by reasoning and by the simulator. Only t
 - **A divergence fetches about twice the blocks.** No replica is kept while the nodes are apart, so it starts from the volume, and a node must also fetch
   the peer's version of each block that it has itself overwritten. Keeping the common version instead would make every lone write keep its old block, in every split, for the sake of the few that diverge.
 - **Each meeting sends the whole `changed` bitmap again,** though no data. At 18 million blocks that is 36 MB, and took 0.9 to 2 s on a busy machine.
-- **Writes are slower until the switch.** At 15,000/s the p99 while resyncing went from 3.1 to 4.4 ms, and while diverged from 1.2 ms on one disk to 4.0 ms on two ([docs/benchmark.md](../docs/benchmark.md#figures)).
+- **Writes are slower until the switch.** At 15,000/s the p99 while resyncing went from 3.1 to 4.4 ms, and while diverged from 1.2 ms on one disk to 4.0 ms on two ([docs/benchmark.md](benchmark-runs.md#the-first-design-and-its-rebuild)).
 - **A target needs room** for its old volume and the replica together. `empty` is the way out.
 - **The code is larger.** `mirror` went from 8,764 lines to about 12,000, by `wc -l`, before the hold was added, and to 13,798 with it. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
 - **Stores of format 1 are refused.** They are moved with the old release's `export`.

@@ -20,7 +20,7 @@ The floor's link is loopback, where twinvol's is a veth pair. Both favour the fl
 
 ## The round
 
-babec01e against 87c8f946, alternately, with the commands of [the benchmark's page](../docs/benchmark.md#this-release), which has the later commit's figures.
+babec01e against 87c8f946, alternately, with the commands of [the later commit's table](benchmark-runs.md#040-at-87c8f946).
 The earlier commit's host was busy in its runs 1 and 3, so only run 2 is clean, and the comparison flatters the later one. Its first cycle ended in a panic of the benchmark, whose message was lost.
 
 | | babec01e | 87c8f946 |

@@ -47,7 +47,7 @@ So an acknowledgement of all that was in flight, with a window that has shrunk, 
 
 ## The result
 
-[The benchmark](../docs/benchmark.md#stalls) has each wait of a53b3c80 beside its price. A cut went from 737 ms to 38, with no more writes on one disk. Flaps went from 1,058 ms to 41, and 100 kB/s from 5 s to 42, and those now put 54,000 and 76,000 of 76,000 writes on one disk, where they mostly put none.
+[The benchmark](benchmark-runs.md#stalls) has each wait of a53b3c80 beside its price. A cut went from 737 ms to 38, with no more writes on one disk. Flaps went from 1,058 ms to 41, and 100 kB/s from 5 s to 42, and those now put 54,000 and 76,000 of 76,000 writes on one disk, where they mostly put none.
 
 At 3f9ed259, with that fix, a stopped peer cost 297 (346) ms, a cut 40 (51), 5% loss 67 (79) and 100 Mbit/s 80 (101). A cut of one of two paths cost 18 (22) and no split, and a crowded peer caused none in three runs of 14 s.
 

@@ -87,7 +87,7 @@ The lease is renewed every 10 s, so a backup that is older than that is still a 
 
 ## What it costs
 
-Quicker saves are more saves. With carried commits too, the memo's disk gets 645 GB a day at 1,000 writes/s, where it got 551, and 2,127 at 15,000, where it got 731. Those were runs of 2 s. [The benchmark](../docs/benchmark.md#the-memos-disk) has them beside the trailing memo.
+Quicker saves are more saves. With carried commits too, the memo's disk gets 645 GB a day at 1,000 writes/s, where it got 551, and 2,127 at 15,000, where it got 731. Those were runs of 2 s. [The benchmark](benchmark-runs.md#the-memos-disk) has them beside the trailing memo.
 
 If the stamp's sector fails in a burst, the memo is not saved until that is mended, and health says `MEMO_LATE`. A node that is killed in a burst and never starts again leaves its word, of a few pages, until the next boot.
 

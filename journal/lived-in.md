@@ -1,7 +1,7 @@
 # A full volume, years old
 
 [The paged store](paged-store.md) had been measured only by itself, for 15 s at a time. Its targets are about real daemons on a full 4 TiB whose sweep is in its steady state.
-[docs/benchmark.md](../docs/benchmark.md#a-full-volume) has the result. *Quiet* below is a 32-core virtual machine that ran nothing else. *Loaded* is one with a load of 50 to 90, and a build with checks.
+[docs/benchmark.md](benchmark-runs.md#a-full-volume) has the result. *Quiet* below is a 32-core virtual machine that ran nothing else. *Loaded* is one with a load of 50 to 90, and a build with checks.
 
 ## Making such a volume
 

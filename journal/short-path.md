@@ -74,5 +74,5 @@ Those checkpoints bring 57,000 writes and 430 MB a second. Each of the two alone
 
 ## What is left
 
-With the default memo, [most targets are missed](../docs/benchmark.md#writes). A lone write sends the shared disk seven writes and nearly four flushes, where B has one of each, so format 7 should help most.
+With the default memo, [most targets are missed](benchmark-runs.md#writes). A lone write sends the shared disk seven writes and nearly four flushes, where B has one of each, so format 7 should help most.
 Rates are bound by the one loop. nbdkit syncs only at a flush, whereas pgbench's every write is synced here. An idle node sends and hears ten heartbeats a second, and its threads were not merged.

@@ -9,7 +9,7 @@
 | Forge the notes as well as the maps | The benchmark would have to know the history's format, and a forgery might be a state that no pair reaches |
 | **Let a real pair make the notes in a tiny split, and add entries and marks to both stopped stores** | Chosen. A history counts writes, not blocks, so the pair stays consistent. It takes about 20 s for each case |
 
-[docs/benchmark.md](../docs/benchmark.md#the-switches) has the method.
+[docs/benchmark.md](benchmark-runs.md#the-switches) has the method.
 
 **What it found.** The switches themselves were short in the first runs: 7, 14 and 16 ms, with the 32 cores half busy. With twice as many jobs as cores they were 21, 21 and 78 ms, so only an idle machine can judge the target.
 But writes waited 200 to 780 ms whenever a snapshot began beside a large layer,
