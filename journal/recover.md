@@ -25,6 +25,9 @@ Comparing row by row is not enough. If both sides sold a ticket 7, the loser's p
 every constraint satisfied. So conflicts follow foreign keys and unique values. The ties are sorted on disk, and read again until nothing more is marked.
 A table in which each row refers to the one before could take a pass for each row, so after 32 passes all tied changes of that table are held back.
 
+Values are tied by their text, where the schema shows that to be enough. Any other is tied to its whole parent table, as a named gap.
+Letting the database look up each row's parent would be exact, but costs a lookup for each row of three versions, and cannot compare one version's key with another's.
+
 Equal changes on both sides are conflicts too. Two tills that each turn a count of 5 into 6 have sold two tickets.
 
 ## Size

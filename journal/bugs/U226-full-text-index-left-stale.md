@@ -1,6 +1,6 @@
 # U226: Nothing says that `recover`'s SQL leaves a full-text index stale
 
-Status: fixed
+Status: open
 Found by: [an independent check](../checks-0.4.0-head-office.md), before any release had it.
 
 ## How it showed
@@ -17,4 +17,4 @@ The gap and the manual say to rebuild the index. The SQL does not do it, since o
 
 ## Test
 
-`a_full_text_index_is_a_gap_that_says_to_rebuild_it`.
+`a_full_text_index_is_a_gap_that_says_to_rebuild_it`. `the_sql_keeps_a_full_text_index_up_to_date` is expected to fail.

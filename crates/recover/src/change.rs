@@ -19,6 +19,7 @@ pub(crate) enum Conflict {
     ParentHeldBack,
     StillReferredTo,
     LongChain,
+    UnlikeKey,
     NoKey,
     LosersSchema,
     WinnersSchema,
@@ -38,6 +39,9 @@ impl Conflict {
             Conflict::ParentHeldBack => "it refers to a row that is in conflict, or is gone",
             Conflict::StillReferredTo => "a row that stays refers to it",
             Conflict::LongChain => "it may be part of a long chain of rows in conflict",
+            Conflict::UnlikeKey => {
+                "a foreign key whose values only the database can compare may tie it to a row in conflict"
+            }
             Conflict::NoKey => "it has no key, so an update shows as a delete and an insert",
             Conflict::LosersSchema => "the loser made or altered the table",
             Conflict::WinnersSchema => "the winner altered or dropped the table",

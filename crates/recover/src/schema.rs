@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::value::printable;
+use crate::value::{Value, printable};
 
 #[derive(Default)]
 pub(crate) struct Catalogue {
@@ -65,6 +65,42 @@ pub(crate) struct Reference {
     pub(crate) columns: Vec<String>,
     pub(crate) parent: Name,
     pub(crate) to: Vec<String>,
+    /// For each of `columns`.
+    pub(crate) spelt_alike: Vec<SpeltAlike>,
+}
+
+/// Which of a column's values can only be equal to a parent's that has the same text, but for its case, its
+/// trailing spaces and the form of a number. Only the database can compare the others.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum SpeltAlike {
+    All,
+    /// SQLite turns a number into text for this parent.
+    AllButNumbers,
+    /// It turns text into a number.
+    AllButText,
+    /// It turns text and integers into floating-point numbers.
+    Fractions,
+    None,
+}
+
+impl SpeltAlike {
+    pub(crate) fn holds_for(self, value: &Value) -> bool {
+        // No conversion changes these digits.
+        let is_short_integer = || {
+            let text = String::from_utf8_lossy(value.bytes());
+            text.len() <= 15 && text.parse::<i64>().is_ok_and(|it| it.to_string() == text)
+        };
+        match (self, value) {
+            (SpeltAlike::None, _) => false,
+            (SpeltAlike::Fractions, Value::Number(it)) if it.contains('.') => true,
+            (SpeltAlike::AllButNumbers | SpeltAlike::Fractions, Value::Number(_))
+            | (SpeltAlike::AllButText | SpeltAlike::Fractions, Value::Text(_)) => {
+                is_short_integer()
+            }
+            _ => true,
+        }
+    }
 }
 
 impl Table {
@@ -87,7 +123,7 @@ impl Table {
 
     /// SQL for it might do more than the list says, or tie a row to another parent.
     pub(crate) fn is_unforeseen(&self, catalogue: &Catalogue) -> bool {
-        let is_computed = |Reference { columns, parent, to }: &Reference| {
+        let is_computed = |Reference { columns, parent, to, .. }: &Reference| {
             let mut parents = catalogue
                 .tables
                 .iter()

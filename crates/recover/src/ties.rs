@@ -4,6 +4,8 @@
 //! such tie is a *topic*, with causes and dependants. A dependant is in conflict if any cause is in
 //! conflict, or is the winner's own doing. Rows that neither side changed need no topic, since the
 //! loser had them too, and its constraints held.
+//!
+//! A value that only the database can compare with its parents' may be tied to any of them.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +14,7 @@ use anyhow::{Context, Result};
 use crate::change::{Conflict, Rows};
 use crate::lines::{Lines, Sorter};
 use crate::plan::Plan;
+use crate::schema::SpeltAlike;
 use crate::scratch::Scratch;
 use crate::value::{Row, Value};
 
@@ -41,12 +44,18 @@ const CONFLICTS: [Conflict; 4] = [
 /// Causes sort before dependants.
 const CAUSE: &str = "c";
 const DEPENDANT: &str = "d";
+/// It begins the topic of all values of a unique set, in place of a hash.
+const ANY: char = '~';
 
 /// Columns of a table that hold the values of a unique set of columns, its own or a parent's.
 struct Holder {
     /// The unique set's table, and its place among that table's.
     set: [usize; 2],
     columns: Vec<usize>,
+    /// For each column, if they refer to a parent.
+    spelt_alike: Vec<SpeltAlike>,
+    /// It is a parent's, and some values that refer to it may not be spelt alike.
+    is_met_by_any: bool,
 }
 
 /// Hashes of a row's values in those columns.
@@ -54,14 +63,21 @@ struct Holder {
 struct Held {
     exact: String,
     /// A row may refer to `R7` as `r7`, or to `7.00` as `7`. Where it cannot, this only holds back more.
-    loose: String,
+    loose: Option<String>,
+    /// The topic of the whole set, for such a value without a `loose` one, and for its possible parents.
+    any: Option<String>,
 }
 
 fn loosely(value: &Value) -> Vec<u8> {
     let text = String::from_utf8_lossy(value.bytes()).trim_end_matches(' ').to_lowercase();
     match value {
         Value::Blob(bytes) => bytes.clone(),
-        Value::Number(_) if text.contains('.') && !text.contains('e') => {
+        Value::Number(_) if text.contains('e') => match text.parse::<f64>() {
+            Ok(it) if it.fract() == 0.0 => format!("{it:.0}").into(),
+            _ => text.into(),
+        },
+        Value::Number(_) if text == "-0.0" => "0".into(),
+        Value::Number(_) if text.contains('.') => {
             text.trim_end_matches('0').trim_end_matches('.').into()
         }
         _ => text.into(),
@@ -81,7 +97,15 @@ impl Holder {
             }
             Some(hash.finalize().to_hex()[..32].to_owned())
         };
-        Some(Held { exact: hash(|it| it.bytes().into())?, loose: hash(loosely)? })
+        let mut columns = self.columns.iter().zip(&self.spelt_alike);
+        let values = row.as_ref()?;
+        let is_alike = columns.all(|(&at, it)| it.holds_for(&values[at]));
+        let [table, set] = self.set;
+        Some(Held {
+            exact: hash(|it| it.bytes().into())?,
+            loose: hash(loosely).filter(|_| is_alike),
+            any: (self.is_met_by_any || !is_alike).then(|| format!("{ANY}{table}.{set}")),
+        })
     }
 }
 
@@ -100,27 +124,34 @@ pub(crate) struct Ties {
 impl Ties {
     pub(crate) fn new(plan: &Plan<'_>, scratch: &Scratch) -> Result<Ties> {
         let mut tables = Vec::from_iter(plan.tables.iter().map(|_| TableTies::default()));
-        let mut referred_to = BTreeSet::new();
+        let (mut referred_to, mut met_by_any) = (BTreeSet::new(), BTreeSet::new());
         for (child, ties) in plan.tables.iter().map(|it| it.table).zip(&mut tables) {
             let holders = child.references.iter().filter_map(|reference| {
                 let mut parents = plan.tables.iter().map(|it| it.table).enumerate();
                 let (number, parent) = parents
                     .find(|(_, it)| it.database == child.database && it.name == reference.parent)?;
-                let own =
-                    |name| reference.columns.get(reference.to.iter().position(|it| it == name)?);
+                let place = |name| reference.to.iter().position(|it| it == name);
                 parent.uniques.iter().enumerate().find_map(|(set, names)| {
-                    let columns = names.iter().map(|it| child.column(own(it)?));
-                    let columns = columns.collect::<Option<_>>()?;
-                    (names.len() == reference.to.len())
-                        .then_some(Holder { set: [number, set], columns })
+                    let own = names.iter().map(place).map(|at| {
+                        let column = child.column(reference.columns.get(at?)?)?;
+                        Some((column, *reference.spelt_alike.get(at?)?))
+                    });
+                    let (columns, spelt_alike) = own.collect::<Option<_>>()?;
+                    let holder =
+                        Holder { set: [number, set], columns, spelt_alike, is_met_by_any: false };
+                    (names.len() == reference.to.len()).then_some(holder)
                 })
             });
             ties.needs.extend(holders);
             referred_to.extend(ties.needs.iter().map(|it| it.set));
+            let may_differ = |it: &&Holder| it.spelt_alike.iter().any(|it| *it != SpeltAlike::All);
+            met_by_any.extend(ties.needs.iter().filter(may_differ).map(|it| it.set));
         }
         for (number, (compared, ties)) in plan.tables.iter().zip(&mut tables).enumerate() {
             let sets = compared.table.uniques.iter().enumerate().filter_map(|(set, names)| {
-                Some(Holder { set: [number, set], columns: compared.table.positions(names)? })
+                let (set, columns) = ([number, set], compared.table.positions(names)?);
+                let is_met_by_any = met_by_any.contains(&set);
+                Some(Holder { set, columns, spelt_alike: Vec::new(), is_met_by_any })
             });
             ties.provides = sets
                 .filter(|it| it.columns != compared.key || referred_to.contains(&it.set))
@@ -134,11 +165,16 @@ impl Ties {
         let (ties, table) = (&self.tables[rows.table], rows.table);
         // A cause without a change always holds.
         let mut add = |topic: Topic, value: &Option<Held>, role, change: Option<usize>| {
-            let Some(Held { exact, loose }) = value else { return Ok(()) };
-            let value = if matches!(topic, Topic::Taken) { exact } else { loose };
+            let Some(Held { exact, loose, any }) = value else { return Ok(()) };
+            let values = match topic {
+                Topic::Taken => [Some(exact), None],
+                _ => [loose.as_ref(), any.as_ref()],
+            };
             let topic = topic as usize;
             let change = change.map(|it| it.to_string()).unwrap_or_default();
-            self.facts.add(format!("{topic}{value} {role} {table} {change}").as_bytes())
+            values.into_iter().flatten().try_for_each(|value| {
+                self.facts.add(format!("{topic}{value} {role} {table} {change}").as_bytes())
+            })
         };
         let values =
             |it: &Holder| [&rows.before, &rows.after, &rows.winner].map(|row| it.value(row));
@@ -197,7 +233,10 @@ fn pass(
         match word()?.parse::<usize>().ok().map(|it| &mut conflicts[it]) {
             None | Some(Some(_)) if role == CAUSE => topic.clone_into(&mut blocked_topic),
             Some(conflict @ None) if role == DEPENDANT => {
-                let direct = CONFLICTS[usize::from(line[0] - b'0')];
+                let direct = match topic.contains(ANY) {
+                    true => Conflict::UnlikeKey,
+                    false => CONFLICTS[usize::from(line[0] - b'0')],
+                };
                 *conflict = (topic == blocked_topic)
                     .then_some(direct)
                     .or(chained.contains(&table).then_some(Conflict::LongChain));

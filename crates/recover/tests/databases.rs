@@ -472,9 +472,96 @@ fn sqlites_sql_pays_for_no_sale_of_the_winners_and_trips_over_no_partial_index()
     assert_eq!(live.sql("SELECT id FROM seats WHERE is_live;"), "1");
 }
 
-/// U226.
+/// The parent's type, the child's, the parent's key, the child's spelling of it, and why the child is held back.
+type Tie<'a> = [&'a str; 5];
+
+/// Both sides make each sale, and only the loser its payment. Where only the loser makes it, both go in.
+fn assert_payments_follow_their_sales(
+    split: fn(&str, &str, &str) -> Split,
+    first: &str,
+    ties: &[Tie],
+) {
+    let (mut base, mut loser, mut winner) = (first.to_owned(), String::new(), String::new());
+    let mut expected = Vec::new();
+    for (at, [parent, child, key, spelling, reason]) in ties.iter().enumerate() {
+        for name in [format!("clash{at}"), format!("free{at}")] {
+            base += &format!(
+                "CREATE TABLE {name}_sales (id {parent} PRIMARY KEY, fare int);
+                CREATE TABLE {name} (id int PRIMARY KEY, sale {child} REFERENCES {name}_sales);"
+            );
+            loser += &format!(
+                "INSERT INTO {name}_sales VALUES ({key}, 1); INSERT INTO {name} VALUES (1, {spelling});"
+            );
+        }
+        winner += &format!("INSERT INTO clash{at}_sales VALUES ({key}, 2);");
+        expected.extend([format!("clash{at} insert 1 {reason}"), format!("free{at} insert 1")]);
+    }
+    let split = split(&base, &loser, &winner);
+    let gaps = split.recover().gaps;
+    let mut payments = Vec::from_iter(split.list().into_iter().filter(|it| !it.contains("_sales")));
+    [&mut payments, &mut expected].into_iter().for_each(|it| it.sort());
+    assert_eq!(payments, expected);
+    assert_eq!(gaps.len(), ties.iter().filter(|it| it[4] == "unlike_key").count(), "{gaps:?}");
+    split.open("winner").sql(&split.read("changes.sql"));
+}
+
+/// U361.
 #[test]
-fn a_full_text_index_is_a_gap_that_says_to_rebuild_it() {
+fn postgres_pays_for_no_sale_of_the_winners_whatever_the_keys_types() {
+    assert_payments_follow_their_sales(
+        Split::postgres,
+        "CREATE EXTENSION citext; CREATE DOMAIN fare AS numeric; CREATE DOMAIN number AS int;
+        CREATE COLLATION plain (provider = icu, locale = 'und-u-ks-level1', deterministic = false);",
+        &[
+            ["date", "timestamp", "'2020-01-02'", "'2020-01-02'", "unlike_key"],
+            ["interval", "interval", "'1 day'", "'24 hours'", "unlike_key"],
+            ["float8", "bigint", "1e15", "1000000000000000", "unlike_key"],
+            ["jsonb", "jsonb", "'[1.0]'", "'[1]'", "unlike_key"],
+            ["fare", "int", "7.0", "7", "unlike_key"],
+            ["citext", "citext", "'R7'", "'r7'", "unlike_key"],
+            ["text COLLATE plain", "text COLLATE plain", "'é'", "'e'", "unlike_key"],
+            ["numeric", "int", "7.00", "7", "parent_in_conflict"],
+            ["bigint", "number", "7", "7", "parent_in_conflict"],
+            ["char(4)", "varchar", "'r7'", "'r7 '", "parent_in_conflict"],
+            ["date", "date", "'2020-01-02'", "'2020-01-02'", "parent_in_conflict"],
+        ],
+    );
+}
+
+/// U361.
+#[test]
+fn sqlite_pays_for_no_sale_of_the_winners_whatever_the_keys_affinities() {
+    assert_payments_follow_their_sales(
+        Split::sqlite,
+        "",
+        &[
+            ["INTEGER", "TEXT", "7", "'007'", "unlike_key"],
+            ["NUMERIC", "", "7", "' 7e0'", "unlike_key"],
+            ["TEXT", "REAL", "'7.0'", "7", "unlike_key"],
+            ["TEXT COLLATE uint", "TEXT", "'r7'", "'r007'", "unlike_key"],
+            ["INTEGER", "REAL", "1000000000000000000", "1e18", "parent_in_conflict"],
+            ["INTEGER", "TEXT", "7", "'7'", "parent_in_conflict"],
+            ["TEXT", "INT", "'7'", "7", "parent_in_conflict"],
+            ["REAL", "INT", "7", "7", "parent_in_conflict"],
+            ["TEXT COLLATE RTRIM", "", "'r7'", "'r7 '", "parent_in_conflict"],
+        ],
+    );
+}
+
+/// U361.
+#[test]
+fn a_sale_stays_while_the_winner_may_refer_to_it_by_an_unlike_key() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY); INSERT INTO sales VALUES (7);
+        CREATE TABLE paid (id INT PRIMARY KEY, sale TEXT REFERENCES sales);",
+        "DELETE FROM sales;",
+        "INSERT INTO paid VALUES (1, '007');",
+    );
+    assert_eq!(split.recover().gaps.len(), 1);
+    assert_eq!(split.list(), ["sales delete 7 unlike_key"]);
+}
+
+fn applied_beside_a_full_text_index() -> (Split, Live) {
     let split = Split::sqlite(
         "CREATE TABLE sales (id INTEGER PRIMARY KEY, place);
         CREATE VIRTUAL TABLE words USING fts5(place, content = sales, content_rowid = id);
@@ -485,8 +572,23 @@ fn a_full_text_index_is_a_gap_that_says_to_rebuild_it() {
     assert_mentions(&split.recover().gaps[0], "must be rebuilt");
     let live = split.open("winner");
     live.sql(&split.read("changes.sql"));
+    (split, live)
+}
+
+/// U226.
+#[test]
+fn a_full_text_index_is_a_gap_that_says_to_rebuild_it() {
+    let (_split, live) = applied_beside_a_full_text_index();
     live.sql("INSERT INTO words (words) VALUES ('rebuild');");
     assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1");
+}
+
+/// What is left of U226.
+#[test]
+#[should_panic = "the index is stale"]
+fn the_sql_keeps_a_full_text_index_up_to_date() {
+    let (_split, live) = applied_beside_a_full_text_index();
+    assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1", "the index is stale");
 }
 
 #[test]

@@ -49,7 +49,22 @@ SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_bui
                 JOIN pg_attribute ON attrelid = f.conrelid AND attnum = number ORDER BY place),
             'to', ARRAY(
                 SELECT attname FROM unnest(f.confkey) WITH ORDINALITY k (number, place)
-                JOIN pg_attribute ON attrelid = f.confrelid AND attnum = number ORDER BY place))
+                JOIN pg_attribute ON attrelid = f.confrelid AND attnum = number ORDER BY place),
+            'spelt_alike', ARRAY(
+                SELECT CASE
+                    WHEN o.oprnamespace <> 'pg_catalog'::regnamespace OR o.oprname <> '=' OR EXISTS (
+                        SELECT FROM pg_collation l
+                        WHERE l.oid IN (c.attcollation, p.attcollation) AND NOT l.collisdeterministic) THEN 'none'
+                    WHEN ARRAY[o.oprleft, o.oprright]::regtype[] <@ '{int2,int4,int8}'
+                        OR ARRAY[c.atttypid, p.atttypid]::regtype[] <@ '{int2,int4,int8,numeric}'
+                        OR o.oprleft = o.oprright
+                            AND o.oprleft::regtype = ANY ('{text,bpchar,uuid,bytea,bool,date,time,timestamp,timestamptz,anyenum}'::regtype[])
+                        THEN 'all'
+                    ELSE 'none' END
+                FROM unnest(f.conkey, f.confkey, f.conpfeqop) WITH ORDINALITY k (own, theirs, equals, place)
+                JOIN pg_attribute c ON c.attrelid = f.conrelid AND c.attnum = own
+                JOIN pg_attribute p ON p.attrelid = f.confrelid AND p.attnum = theirs
+                JOIN pg_operator o ON o.oid = equals ORDER BY place))
         FROM pg_constraint f WHERE f.conrelid = t.oid AND f.contype = 'f' AND f.conparentid = 0))::text
 FROM pg_class t JOIN pg_namespace n ON n.oid = t.relnamespace JOIN names ON names.oid = t.oid
 WHERE t.relkind IN ('r', 'p') AND t.relpersistence <> 't' AND (NOT t.relispartition OR t.relpersistence = 'u')

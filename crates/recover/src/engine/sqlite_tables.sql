@@ -1,4 +1,13 @@
 -- One line of JSON for each table, as `schema::Table` reads it. Names are not case-sensitive here.
+WITH affinities AS MATERIALIZED (
+    SELECT t.name AS owner, c.name, CASE
+        WHEN c.type LIKE '%int%' THEN 'numeric'
+        WHEN c.type LIKE '%char%' OR c.type LIKE '%clob%' OR c.type LIKE '%text%' THEN 'text'
+        WHEN c.type LIKE '%blob%' OR c.type = '' OR (t.strict AND c.type LIKE 'any') THEN 'none'
+        WHEN c.type LIKE '%real%' OR c.type LIKE '%floa%' OR c.type LIKE '%doub%' THEN 'real'
+        ELSE 'numeric' END AS affinity
+    FROM pragma_table_list AS t, pragma_table_xinfo(t.name) AS c WHERE t.schema = 'main' AND t.type = 'table'
+)
 SELECT json_object(
     'name', json_object('schema', 'main', 'table', t.name),
     'is_internal', json(iif(t.type = 'shadow', 'true', 'false')),
@@ -26,11 +35,23 @@ SELECT json_object(
             SELECT json_object(
                 'parent', json_object('schema', 'main', 'table', p.name),
                 'columns', json_group_array(f."from"),
-                'to', json_group_array(c.name)) AS reference
+                'to', json_group_array(c.name),
+                'spelt_alike', json_group_array(CASE
+                    WHEN EXISTS (
+                        SELECT 1 FROM pragma_index_list(p.name) AS i, pragma_index_xinfo(i.name) AS k
+                        WHERE i."unique" AND k.name = c.name AND upper(k.coll) NOT IN ('BINARY', 'NOCASE', 'RTRIM')
+                        ) THEN 'none'
+                    WHEN theirs.affinity = own.affinity OR theirs.affinity = 'none' THEN 'all'
+                    WHEN theirs.affinity = 'text' THEN 'all_but_numbers'
+                    WHEN theirs.affinity = 'numeric' THEN 'all_but_text'
+                    WHEN theirs.affinity = 'real' THEN 'fractions'
+                    ELSE 'none' END)) AS reference
             FROM pragma_foreign_key_list(t.name) AS f
             JOIN sqlite_schema AS p ON p.type = 'table' AND p.name = f."table" COLLATE NOCASE
             JOIN pragma_table_xinfo(p.name) AS c
                 ON iif(f."to" IS NULL, c.pk = f.seq + 1, c.name = f."to" COLLATE NOCASE)
+            LEFT JOIN affinities AS own ON own.owner = t.name AND own.name = f."from"
+            LEFT JOIN affinities AS theirs ON theirs.owner = p.name AND theirs.name = c.name
             GROUP BY f.id)))
 FROM pragma_table_list AS t
 WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name NOT LIKE 'sqlite\_%' ESCAPE '\'

@@ -108,9 +108,13 @@ fn write_lists(
 fn gaps(plan: &Plan<'_>, tallies: &[Tally]) -> Vec<String> {
     let mut gaps = plan.gaps.clone();
     for (compared, tally) in plan.tables.iter().zip(tallies) {
-        for conflict in
-            [Conflict::NoKey, Conflict::WinnersSchema, Conflict::Internal, Conflict::Unforeseen]
-        {
+        for conflict in [
+            Conflict::NoKey,
+            Conflict::WinnersSchema,
+            Conflict::Internal,
+            Conflict::Unforeseen,
+            Conflict::UnlikeKey,
+        ] {
             if let Some(count) = tally.conflicts.get(&conflict) {
                 let (title, reason) = (compared.table.title(), conflict.describe());
                 gaps.push(format!("{title}: {reason}. {count} change(s) are listed, without SQL."));
