@@ -38,7 +38,8 @@ A planted bug that drops the branch at a start fails 4 of 400 schedules by that 
   disagreed. Only the node that makes a copy names its base now, unless that is 0.3.0.
 - **The same writes were taken to have one tip.** A history that lacks a generation cannot shorten a tip, so after restores the two nodes had two
   names for one base, and one could not fetch it (seed 2237 with `--restores`). A node now takes the peer's spelling for a copy's base, and branches it
-  from what it has under the other name. Until `resolve`, each node still names the base of the two sides by itself, so one of them may lack it that long.
+  from what it has under the other name. Before `resolve`, both take the longer spelling.
+  Seed 770183 with `--lasting --with leads,impatience` was the same bug: it fails at 37ce8e1d, and passes there with 14036091 alone.
 
 The older tests found that the peer's used bytes had been taken for what its volume needs. With a cut among them, `empty` was refused and a full
 follower never came back (T62). A leader now gives its cut up to a full peer, and tells it a bound without what is still being freed.
@@ -49,8 +50,27 @@ follower never came back (T62). A leader now gives its cut up to a full peer, an
 - A second cut in a resync, if the follower has both a write through its peer and a write in flight that was not made again. Its branch then
   lacks a few blocks that the leader's older branch has. Two incomplete bases could complete each other; that was not built.
 
-After numbers were reused, or a merge's loser was promoted, both sides can have a write that the histories do not show to be one. The base is
-then older than that write. It is still an ancestor of both, so a comparison lists too much, and never too little.
+## Only an exact base
+
+The histories can show less than two sides share ([U360](bugs/U360-a-base-that-is-too-old.md)). `History::exactly_common` therefore looks at
+the generations that only one side has, and names no base if:
+
+- one is a *stand-in*, whose one write holds other writes' data: a merge, a promoted snapshot, or a renumbering. The history keeps its newest stand-ins.
+- both sides begin with lone writes of the same node. That is how a renumbering by 0.3.0 shows.
+- one is forgotten, unless both sides' marks count from within the common version. So a long divergence keeps its base.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the exact version | It is a moment in the first life, or half of a merge. No node ever set it aside |
+| Mark a renumbering by leaving out its `writer` | The hold and the late writes read that field |
+| Give it a parent that nobody wrote, as a merge has | Likewise, and it shifts every such schedule |
+| **Mark it in the last 24 bits of its random id** | Chosen. No format changes, and 0.3.0 passes it on. One other generation in 16 million costs a base by chance |
+
+Wrong guesses: a generation without parents is no stand-in if a new follower wrote it. And a merge's own copy must be compared with the winner,
+not with the merged version, which cost 16 of 600 schedules their base.
+
+A write that was in flight at the cut, reached only the peer's disk and was then made again alone, is on both sides and not in the base.
+The oracle still allows that. Its rows are listed as conflicts, and get no SQL.
 
 ## What it costs and gains
 

@@ -28,7 +28,7 @@ The simulator never changes the lead unless it is asked to, whereas a daemon doe
 | It breaks the promise about 1% loss | The same, with loss | [U200](bugs/U200-a-little-loss-splits-a-pair-after-two-cuts.md) |
 
 `replay 770183 --lasting --with leads,impatience` failed at 37ce8e1d. A level pair named two bases for one copy, and one node lacked its own. The lead never changed in it. It passes at 87c8f946, presumably by timing.
-14036091 has since mended a failure with the same message.
+It also passes at 37ce8e1d with [14036091](base.md#what-the-simulator-found) alone, so that was its fix.
 
 Read only: the batches of sends, U120's fix, the commit and its echo in one hand-over, and the stamp that is opened beside the sync. Each write in the ring holds its own file's lock, and the twins' guard.
 

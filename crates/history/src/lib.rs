@@ -10,7 +10,7 @@
 
 mod tip;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -35,6 +35,17 @@ pub struct GenerationId {
     pub depth: u64,
     #[n(1)]
     pub random: u64,
+}
+
+impl GenerationId {
+    /// The last digits of `random`. An id that has them by chance only makes less provable.
+    const RENUMBERED: u64 = 0xff_ffff;
+
+    /// For a generation whose one write stands for writes that had other numbers. The id says so, since
+    /// every release passes that on unchanged.
+    pub fn renumbered(self) -> GenerationId {
+        GenerationId { random: self.random | Self::RENUMBERED, ..self }
+    }
 }
 
 impl fmt::Display for GenerationId {
@@ -87,6 +98,14 @@ pub struct Generation {
 }
 
 impl Generation {
+    /// Its one write has the data of earlier writes that it does not name: it stands for a merge, a promoted
+    /// snapshot or partial copy, or writes that were numbered anew.
+    fn is_stand_in(&self) -> bool {
+        let is_mirrored = self.node.is_none() && self.writer.is_some();
+        (self.parents.is_empty() && self.id.depth > 0 && !is_mirrored)
+            || self.id == self.id.renumbered()
+    }
+
     pub fn is_sound(&self) -> bool {
         self.parents.is_sound()
             && (self.parents.next_depth()..MAX_NUMBER).contains(&self.id.depth)
@@ -204,6 +223,11 @@ impl History {
         whole.names_all(part) || self.beyond(part, whole).next().is_none()
     }
 
+    /// Whether both provably have the same writes.
+    pub fn are_equal(&self, a: &Tip, b: &Tip) -> bool {
+        self.contains(a, b) && self.contains(b, a)
+    }
+
     /// Whether the clients of `node` provably made every write of `tip` that `base` lacks.
     pub fn only_wrote(&self, node: &str, tip: &Tip, base: &Tip) -> bool {
         let writer = |id| self.get(id).and_then(|it| it.writer.as_deref());
@@ -252,6 +276,38 @@ impl History {
         )
     }
 
+    /// [`Self::common`], unless the two may share further writes: through a stand-in that only one of them has, or
+    /// behind a forgotten generation. `is_last_shared` may rule the latter out by other evidence.
+    pub fn exactly_common(
+        &self,
+        [a, b]: [&Tip; 2],
+        is_last_shared: impl FnOnce(&Tip) -> bool,
+    ) -> Option<Tip> {
+        let own =
+            [(a, b), (b, a)].map(|(ours, theirs)| BTreeMap::from_iter(self.beyond(ours, theirs)));
+        // 0.3.0 does not mark what it numbers anew. Both sides then begin with one node's lone writes.
+        let [ours, theirs] = own.each_ref().map(|own| {
+            let is_own = |it: WriteNumber| {
+                own.get(&it.generation).is_some_and(|own| it.count >= *own.start())
+            };
+            let known = own.keys().filter_map(|&id| self.get(id));
+            let first = known.filter(|it| !it.parents.write_numbers().any(is_own));
+            BTreeSet::from_iter(first.filter_map(|it| it.node.as_ref()))
+        });
+        let mut own = own.iter().flat_map(BTreeMap::keys).map(|&id| self.get(id));
+        let common = self.common(a, b);
+        let is_exact = ours.is_disjoint(&theirs)
+            && !own.clone().flatten().any(Generation::is_stand_in)
+            && (own.all(|it| it.is_some()) || is_last_shared(&common));
+        is_exact.then_some(common)
+    }
+
+    /// Newest first. To forget one would let [`Self::exactly_common`] prove more.
+    pub fn stand_ins(&self) -> impl Iterator<Item = WriteNumber> {
+        let stand_ins = self.0.values().rev().filter(|it| it.is_stand_in());
+        stand_ins.map(|it| WriteNumber { generation: it.id, count: 1 })
+    }
+
     /// The write numbers of `part` that `whole` cannot be shown to have.
     pub fn lacking(&self, whole: &Tip, part: &Tip) -> Tip {
         if whole.names_all(part) {
@@ -292,8 +348,6 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     type Writes = BTreeSet<(u64, u64)>;
@@ -415,6 +469,20 @@ mod tests {
         assert!(!ours.contains(&tip(99), &tip(3)));
         peers.generations().for_each(|it| _ = ours.insert(it));
         assert!(ours.contains(&tip(99), &tip(3)));
+    }
+
+    #[test]
+    fn two_lives_of_one_node_have_nothing_exactly_in_common_though_neither_is_marked() {
+        let (mut history, tip) = line(2, &[]);
+        let mut alone = |random, node: &str| {
+            let (id, node) = (GenerationId { depth: 2, random }, Some(node.to_owned()));
+            let (parents, writer) = (tip(1), node.clone());
+            history.insert(&Generation { id, parents, node, writer, began_unix_seconds: 0 });
+            Tip::from_iter([WriteNumber { generation: id, count: 1 }])
+        };
+        let [first, second, peers] = [alone(1, "a"), alone(2, "a"), alone(3, "b")];
+        assert_eq!(history.exactly_common([&first, &peers], |_| false), Some(tip(1)));
+        assert_eq!(history.exactly_common([&first, &second], |_| true), None);
     }
 
     #[test]

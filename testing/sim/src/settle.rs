@@ -138,6 +138,7 @@ impl World {
 
     /// Does what `status` asks for.
     fn play_operator(&mut self) {
+        self.check_sides_have_one_base();
         if self.both_are(State::Diverged) {
             let (side, winner) = (Side::any(&mut self.rng), Side::any(&mut self.rng).name().into());
             let (merge, force) = (self.rng.bool(), self.oracle.may_be_exclusive());

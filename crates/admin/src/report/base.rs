@@ -38,7 +38,8 @@ impl fmt::Display for Absence {
                 "this node does not have all of it, and the other node is away or lacks it too"
             }
             Absence::NeverHad => {
-                "none was kept, since this is from no divergence, or from a release before 0.4.0"
+                "none was kept, since this is from no divergence, or from a release before 0.4.0, \
+                 or a merge, a promotion or a restore has left it unknown what both sides share"
             }
         })
     }

@@ -13,7 +13,8 @@ pub enum BaseInfo {
     Lacking(CopyId),
     /// This node's disk needed the room.
     GivenUp,
-    /// The copy is from no divergence, or from a release that kept no bases.
+    /// The copy is from no divergence, or from a release that kept no bases, or the history does not show
+    /// all that its sides share.
     NeverHad,
 }
 

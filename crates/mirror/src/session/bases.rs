@@ -91,9 +91,7 @@ impl BaseExchange {
             return;
         }
         if let Some(BaseList { bases }) = &self.theirs {
-            versions.hear_of_bases(
-                bases.iter().flat_map(|it| it.copies.iter().map(|&copy| (copy, &it.tip))),
-            );
+            versions.hear_of_bases(bases.iter().map(|it| (&it.tip, &it.copies[..])));
         }
         self.seen = Some(revisions(versions));
         let (before, bases) = (&self.ours.bases, versions.bases());

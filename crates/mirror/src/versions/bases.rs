@@ -10,7 +10,8 @@
 //! A node branches its volume before the first write that it marks. That *cut* is only a candidate, since it
 //! may have writes in flight that the peer lacks. A base is named by its tip, which is what the history shows
 //! both sides to have, and holds a version only if that provably has just those writes. Whatever differs is
-//! missing, and comes from the peer's base of the same tip.
+//! missing, and comes from the peer's base of the same tip. Sides that may share more than the history shows
+//! have none: see [`History::exactly_common`].
 //!
 //! A base keeps no write safe. So no memo notes it, its end is no loss, and a full disk gives it up first.
 
@@ -249,13 +250,32 @@ impl Bases {
     /// Those with just these writes. A history that lacks a generation spells a tip with more write numbers, so
     /// one version may have two names.
     fn with_writes_of(&self, tip: &Tip, history: &History) -> impl Iterator<Item = &Base> {
-        let is_it = |it: &&Base| history.contains(&it.tip, tip) && history.contains(tip, &it.tip);
-        self.all().iter().filter(is_it)
+        self.all().iter().filter(|it| history.are_equal(&it.tip, tip))
     }
 
-    /// The same writes, spelt so that a base which is listed keeps its name.
+    /// The same writes, spelt so that a base which is listed keeps its name, and above all that of the sides.
     pub(super) fn as_listed(&self, tip: &Tip, history: &History) -> Tip {
-        self.with_writes_of(tip, history).next().map_or(tip, |it| &it.tip).clone()
+        let listed = self.with_writes_of(tip, history);
+        let listed = listed.min_by_key(|it| Some(it.id) != self.proved.of_sides);
+        listed.map_or(tip, |it| &it.tip).clone()
+    }
+
+    /// Each node names the base of the sides by itself. Both take the longest spelling, since it is the node with
+    /// the shorter one whose history shows them to be the same.
+    pub(super) fn respell_for_sides<'a>(
+        &mut self,
+        store: &mut Store,
+        history: &History,
+        peers: impl Iterator<Item = &'a Tip>,
+    ) {
+        let Some(ours) = self.of_sides().map(|it| &it.tip) else { return };
+        let rank = |it: &Tip| (it.write_numbers().count(), name_of(it));
+        let longer = peers.filter(|it| rank(it) > rank(ours) && history.are_equal(it, ours));
+        let longest = longer.max_by_key(|it| rank(it));
+        if let Some(id) = longest.and_then(|it| self.prove(store, history, it)) {
+            self.proved.of_sides = Some(id);
+            self.save(store);
+        }
     }
 
     /// Lists the base of that very tip, and branches it from the cut if that can be proved, or else from the same

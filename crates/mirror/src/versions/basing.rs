@@ -11,6 +11,7 @@ use super::fetching::Scratch;
 use super::sizes::fingerprint;
 use super::state::Versions;
 use crate::api::{BaseInfo, CopyId};
+use crate::log::Replica;
 
 impl Versions {
     pub(crate) fn bases(&self) -> &Bases {
@@ -41,14 +42,22 @@ impl Versions {
         self.catalogue.bases.end_cut(self.log.store_mut());
     }
 
-    /// That copy had the writes `old`, and has just been left for `new`.
-    pub(super) fn name_base(&mut self, copy: CopyId, old: &Tip, new: &Tip) {
+    /// The base of a version with the writes `old`, that is left for `new`.
+    pub(super) fn base_between(&self, old: &Tip, new: &Tip) -> Option<Tip> {
+        let (bases, history) = (self.bases(), &self.history);
+        let is_of_sides =
+            |tip: &Tip| bases.of_sides().is_some_and(|it| history.are_equal(&it.tip, tip));
+        let common = history.exactly_common([old, new], is_of_sides)?;
+        (!history.contains(new, old)).then(|| bases.as_listed(&common, history))
+    }
+
+    /// That copy has just been left, and has this [base](Self::base_between).
+    pub(super) fn name_base(&mut self, copy: CopyId, base: Option<Tip>) {
         let copy = self.catalogue.get(copy).or(self.catalogue.former(copy));
         let Some(copy) = copy.map(|it| fingerprint(&it.listing)) else { return };
         let (has_sides, bases) = (self.replica().is_some(), &mut self.catalogue.bases);
-        if !self.history.contains(new, old) {
-            let common = bases.as_listed(&self.history.common(old, new), &self.history);
-            bases.name_for_copy(self.log.store_mut(), &self.history, copy, &common);
+        if let Some(base) = base {
+            bases.name_for_copy(self.log.store_mut(), &self.history, copy, &base);
         }
         if !has_sides {
             bases.name_for_sides(self.log.store_mut(), &self.history, None);
@@ -58,18 +67,25 @@ impl Versions {
     /// On the winner, if the loser runs a release that names no bases.
     pub(crate) fn name_base_of_loser(&mut self, copy: CopyId) {
         if let Some(old) = self.catalogue.get(copy).and_then(|it| it.listing.tip.clone()) {
-            self.name_base(copy, &old, &self.tip().clone());
+            self.name_base(copy, self.base_between(&old, self.tip()));
         }
     }
 
-    /// The peer's word on the base of each copy, by its fingerprint.
-    pub(crate) fn hear_of_bases<'a>(&mut self, theirs: impl Iterator<Item = (u64, &'a Tip)>) {
+    /// The peer's bases, each with the fingerprints of the copies whose base it is.
+    pub(crate) fn hear_of_bases<'a>(
+        &mut self,
+        theirs: impl Iterator<Item = (&'a Tip, &'a [u64])> + Clone,
+    ) {
         let (listed, has_sides) = (self.fingerprints(), self.replica().is_some());
         let (bases, store) = (&mut self.catalogue.bases, self.log.store_mut());
-        for (copy, tip) in theirs.filter(|it| listed.contains(&it.0)) {
-            bases.name_for_copy(store, &self.history, copy, tip);
+        for (tip, copies) in theirs.clone() {
+            for &copy in copies.iter().filter(|it| listed.contains(it)) {
+                bases.name_for_copy(store, &self.history, copy, tip);
+            }
         }
-        if !has_sides {
+        if has_sides {
+            bases.respell_for_sides(store, &self.history, theirs.map(|it| it.0));
+        } else {
             bases.name_for_sides(store, &self.history, None);
         }
         self.review_bases();
@@ -95,9 +111,14 @@ impl Versions {
         if !self.has_bases_to_review() {
             return;
         }
-        if let Some(theirs) = self.replica_tip() {
+        if let Some(Replica { tip: theirs, base, .. }) = &self.log.progress().replica {
             let is_apart = !self.history.contains(self.tip(), theirs) && !self.is_within(theirs);
-            let common = is_apart.then(|| self.history.common(self.tip(), theirs));
+            // Whatever a side has had from the other lies before its marks.
+            let marks_hold = |common: &Tip| {
+                [self.base(), base].iter().all(|it| !self.are_marks_void(it, common))
+            };
+            let sides = is_apart.then_some([self.tip(), theirs]);
+            let common = sides.and_then(|it| self.history.exactly_common(it, marks_hold));
             self.catalogue.bases.name_for_sides(
                 self.log.store_mut(),
                 &self.history,

@@ -50,11 +50,6 @@ impl Oracle {
         common.has.keep(&winners.has);
         let is_straight =
             self.replaced_at == 0 && self.accepted_at == [0; 2] && !self.bases.has_promoted;
-        // Both sides may have a write under two numbers: a machine that has gone back numbers its writes
-        // anew, and a merge takes blocks from a version that may be promoted later.
-        if self.replaced_at > 0 || (self.merged_at > 0 && self.bases.has_promoted) {
-            common.has = Default::default();
-        }
         self.bases.expected.insert(copy, common);
         // If only the loser has switched to a merge, the two have parted at a version that neither set aside.
         let is_straight = is_straight && self.merged_at == 0 && !self.bases.has_merged;
@@ -107,10 +102,10 @@ impl Oracle {
         })
     }
 
-    /// Each side may have got it after they parted. Zeros have no name, a write that a cut interrupts is
-    /// made again or numbered anew, and a merge or a promotion takes blocks from another version.
+    /// Each side may have got it after they parted. Zeros have no name, and a write that a cut interrupts
+    /// is made again.
     fn may_have_come_twice(&self, write: WriteId) -> bool {
-        write == 0 || self.writes[write].interrupted || self.rewritten || self.replaced_at > 0
+        write == 0 || self.writes[write].interrupted
     }
 
     /// On a level pair, as each node lists it. Returns a word for the statistics.

@@ -1,8 +1,8 @@
 //! A divergence keeps its base: the version that both sides had when they parted.
 
 use twinvol_mirror::{BaseInfo, Command, CopyId, Export, State};
-use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
     Image, copies, filled_pair, heal_until_both_versions_are_whole, image, millis, only_copy,
@@ -189,4 +189,94 @@ fn a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so() {
     assert_eq!(only_copy(&pair, A).base, BaseInfo::GivenUp);
     let on_b = only_copy(&pair, B).base;
     assert_base(&mut pair, B, on_b, &base);
+}
+
+#[track_caller]
+fn assert_no_base_before_or_after_resolve(mut pair: Pair, winner: Side) {
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.run_for(millis(500));
+    assert_eq!(Side::BOTH.map(|it| pair.node(it).unwrap().base_of_sides()), [None; 2]);
+    let copy = pair.resolve(winner, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    for side in Side::BOTH {
+        let base = copies(&pair, side).iter().find(|it| it.id == copy).unwrap().base;
+        assert_eq!(base, BaseInfo::NeverHad);
+    }
+}
+
+/// U360. Both sides have B's block 3, which the first base lacks.
+#[test]
+fn a_merge_and_its_promoted_loser_have_no_base() {
+    let (mut pair, first_base) = split(6);
+    heal_until_both_versions_are_whole(&mut pair);
+    let loser = pair.resolve(A, true).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.separate();
+    promote(&mut pair, B, loser, false).unwrap();
+    pair.write(A, 9);
+    assert_eq!(pair.read(A, 3), pair.read(B, 3));
+    assert_base_of_copy(&mut pair, loser, &first_base);
+    assert!(copies(&pair, B).iter().all(|it| it.id == loser || it.base == BaseInfo::NeverHad));
+    assert_no_base_before_or_after_resolve(pair, A);
+}
+
+#[test]
+fn a_winner_and_its_promoted_loser_have_their_base_again() {
+    let (mut pair, base) = split(7);
+    heal_until_both_versions_are_whole(&mut pair);
+    let loser = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.separate();
+    promote(&mut pair, A, loser, false).unwrap();
+    pair.write(B, 9);
+    assert_base_outlasts_resolve(pair, A, &base);
+}
+
+/// U360. Both lives have the write to block 1, which the other node's cut lacks.
+#[test]
+fn the_two_lives_of_a_machine_that_is_restored_with_its_memory_have_no_base() {
+    for (side, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = filled_pair(8);
+        pair.separate();
+        pair.write(side.peer(), 20);
+        pair.kill(side);
+        let snapshot = pair.back_up(side);
+        let live = |pair: &mut Pair, block| {
+            pair.start_in_generation(side, 7);
+            [1, block].into_iter().for_each(|it| _ = pair.write(side, it));
+        };
+        live(&mut pair, 2);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.separate();
+        pair.restore(&snapshot);
+        live(&mut pair, 3);
+        assert_no_base_before_or_after_resolve(pair, winner);
+    }
+}
+
+/// U360 and U362. The history still shows that both sides have the first base, and no longer that they have block 5.
+#[test]
+fn a_backup_that_the_history_has_forgotten_has_no_base_on_either_node() {
+    let mut setup = Setup::new(9, Layout::dense(32));
+    setup.config.history_generations = 8;
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &[1, 2], &[2, 3]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.resolve(A, false).unwrap();
+    let sell_in_cuts = |pair: &mut Pair, cuts, block| {
+        for _ in 0..cuts {
+            pair.heal_until(State::Connected);
+            pair.split_writing(A, &[block], &[]);
+        }
+        pair.heal_until(State::Connected);
+    };
+    sell_in_cuts(&mut pair, 2, 5);
+    let backup = pair.back_up(B);
+    sell_in_cuts(&mut pair, 20, 6);
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(B);
+    let _if_it_knows_of_the_restore = pair.command(B, Command::Accept);
+    pair.write(B, 7);
+    assert_no_base_before_or_after_resolve(pair, A);
 }
