@@ -8,7 +8,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.instance }} does not answer"
           description: "Run `twinvol health` there, and move clients to the other node if it is down."
 
       - alert: TwinvolDiverged
@@ -16,7 +16,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has diverged"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has diverged"
           description: "See `twinvol diff`, and choose with `twinvol resolve`."
 
       - alert: TwinvolNeedsOperator
@@ -24,7 +24,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
           description: "`twinvol status` says what to do."
 
       # Not by its bytes, which are only an upper bound.
@@ -32,21 +32,21 @@ groups:
         expr: twinvol_problem{id="WRITES_LOST"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with a disk"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with a disk"
           description: "Bring that disk back, or run `twinvol accept`."
 
       - alert: TwinvolWritesRefused
         expr: increase(twinvol_refused_writes_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has a client that tries to write without the hold"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has a client that tries to write without the hold"
           description: "`twinvol hold` shows the holder, and the log names the client."
 
       - alert: TwinvolOpeningsRefused
         expr: increase(twinvol_refused_openings_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has refused to open for a client"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has refused to open for a client"
           description: "The log names the client and the reason. Point probes at NAME.ro, and backups at NAME@now."
 
       - alert: TwinvolNotMirroring
@@ -54,7 +54,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} is separated"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} is separated"
           description: "Restore the link or the other node."
 
       # Unlike the state, this age is not reset by a restart, or by a link that is up only for moments.
@@ -63,7 +63,7 @@ groups:
         expr: twinvol_changed_age_seconds > 3600 and min_over_time(twinvol_unmirrored_bytes[5m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has had writes on one disk only for over an hour"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has had writes on one disk only for over an hour"
           description: "Restore the link or the other node's disk."
 
       - alert: TwinvolReplicaHeld
@@ -71,14 +71,14 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has writes of its absent peer outside the volume"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has writes of its absent peer outside the volume"
           description: "Bring the other node back, or see `twinvol copies` and `twinvol promote`."
 
       - alert: TwinvolFlapping
         expr: increase(twinvol_separations_total[30m]) > 10
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} keeps losing its link"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} keeps losing its link"
           description: "`twinvol audit` gives the cause of each cut."
 
       # A resync that has just begun has grown too, hence the wait.
@@ -87,14 +87,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has a resync that is not moving"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has a resync that is not moving"
           description: "If it is paused, run `twinvol resync --resume`."
 
       - alert: TwinvolCopyForgotten
         expr: twinvol_oldest_copy_age_seconds > 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has held a divergence copy for over a week"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has held a divergence copy for over a week"
           description: "Recover what is needed from it, then `twinvol release`."
 
       - alert: TwinvolNeedsAttention
@@ -102,7 +102,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
           description: "`twinvol status` says what to do."
 
       - alert: TwinvolDiskFilling
@@ -110,14 +110,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} will fill its disk within four hours"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} will fill its disk within four hours"
           description: "Free space on it, or release a divergence copy."
 
       - alert: TwinvolRequestsFailing
         expr: sum without (operation) (increase(twinvol_request_errors_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} is failing its clients' requests"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} is failing its clients' requests"
           description: "See `twinvol status`, and check the file system on the volume."
 
       - alert: TwinvolSlowWrites
@@ -125,5 +125,5 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} takes over 100 ms for one write in a hundred"
+          summary: "{{ with or $labels.site $labels.pair }}{{ . }}: {{ end }}{{ $labels.volume }} on {{ $labels.node }} takes over 100 ms for one write in a hundred"
           description: "Compare both nodes' twinvol_disk_sync_duration_seconds; if neither is slow, check the link."

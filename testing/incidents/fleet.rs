@@ -156,11 +156,15 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
 
     let table = fleet.run(&["status", "y*", "bath", "--timeout", "30s"]).ok();
     let last_rows = Vec::from_iter(table.lines().rev().take(2).map(str::split_whitespace));
+    let without_age = |mut words: Vec<&str>| {
+        assert!(humantime::parse_duration(words.remove(7)).is_ok());
+        words.join(" ")
+    };
     assert_eq!(
-        Vec::from_iter(last_rows.into_iter().map(|words| Vec::from_iter(words).join(" "))),
+        Vec::from_iter(last_rows.into_iter().map(Vec::from_iter).map(without_age)),
         [
-            "bath connected 0 B 0 shared unset a connected, b connected",
-            "york diverged 100 KiB 0 shared unset a diverged, b diverged"
+            "bath connected 0 B 0 shared unset - a connected, b connected",
+            "york diverged 100 KiB 0 shared unset - a diverged, b diverged"
         ]
     );
 }

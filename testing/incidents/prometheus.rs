@@ -31,12 +31,16 @@ struct Prometheus {
 
 impl Prometheus {
     fn watching(pair: &Pair) -> Prometheus {
-        let (address, config) = (unused_address(), pair.scratch().join("prometheus.yml"));
         let targets = pair.nodes().map(|node| node.settings.http.clone());
+        Prometheus::with(pair, "static_configs", json!({ "targets": targets }))
+    }
+
+    fn with(pair: &Pair, discovery: &str, source: Value) -> Prometheus {
+        let (address, config) = (unused_address(), pair.scratch().join("prometheus.yml"));
         let settings = json!({
             "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
             "rule_files": [format!("{SHIPPED}/alerts.yml")],
-            "scrape_configs": [{ "job_name": "twinvol", "static_configs": [{ "targets": targets }] }],
+            "scrape_configs": [{ "job_name": "twinvol", discovery: [source] }],
         });
         fs::write(&config, settings.to_string()).unwrap();
         let mut command = tied_command(program("prometheus"));
@@ -91,6 +95,26 @@ fn each_alert_fires_when_it_should_and_not_before() {
         assert!(tests.contains(&format!("- alertname: {}\n", alert.1)), "{} has no test", alert.1);
         assert!(manual.contains(alert.1), "{} is not documented", alert.1);
     }
+}
+
+#[test]
+fn the_fleet_gives_prometheus_every_node_and_each_alert_names_its_depot() {
+    let (fleet, address) = (Fleet::new(), unused_address());
+    let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));
+    york.nodes().iter().for_each(|node| drop(node.run("set", &["site=York-North"]).ok()));
+    diverge_by_turns(&york, 0..10, 5..20);
+    hull.b.kill();
+    let mut serve = fleet.command(BINARY);
+    serve.args(["fleet", "serve", "--http", &address]).stderr(Stdio::null());
+    let _site = Process::spawn(serve);
+    let source = json!({ "url": format!("http://{address}/targets"), "refresh_interval": "1s" });
+    let prometheus = Prometheus::with(&york, "http_sd_configs", source);
+    wait_until("the alerts name both depots", || {
+        let alerts = prometheus.get("alerts").unwrap_or_default().to_string();
+        let names = |words| alerts.contains(words);
+        names("York-North: depot on b has diverged") && names("hull: 127.")
+    });
+    prometheus.wait_for("count(up) == 4 and sum(up) == 3");
 }
 
 #[test]

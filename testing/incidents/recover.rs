@@ -88,6 +88,31 @@ fn the_list_has_the_losers_206_changes_and_settles_only_its_own_copy() {
 }
 
 #[test]
+fn head_office_settles_a_copy_with_its_own_case_alone() {
+    let fleet = Fleet::new();
+    let (pair, bytes) = (fleet.enlist("york", depot().cuttable().size_bytes(SIZE)), 0..SIZE);
+    Office::found(&pair.a.uri(), &bytes).sell(0..3);
+    pair.separate();
+    Office::open_part(&pair.a.uri(), &bytes).sell(3..5);
+    Office::open_part(&pair.b.uri(), &bytes).sell(5..8);
+    pair.rejoin("diverged");
+    let [of_a, of_b] = ["a", "b"].map(|loser| {
+        let case = pair.scratch().join(format!("of-{loser}"));
+        recover(&pair.a, loser, &case, &[]).ok();
+        case
+    });
+    let id = resolve(&pair);
+    let settle = |evidence: &Path| {
+        let words = ["settle", "york", &id, "--evidence", text(evidence), "--timeout", "30s"];
+        fleet.run_beside(&pair.a, &words)
+    };
+    assert_mentions(&settle(&of_a).refused(), "with other writes");
+    assert_mentions(&settle(&of_b.join("changes.json")).refused(), "run `twinvol settle` there");
+    settle(&of_b).ok();
+    assert_eq!(divergence_copies(&pair.a)[0]["settled"]["asker"]["name"], "kim");
+}
+
+#[test]
 fn a_missing_program_or_base_is_an_error_that_leaves_nothing_behind() {
     let (pair, bytes) = (depot().cuttable().size_bytes(SIZE).start(), 0..SIZE);
     Office::found(&pair.a.uri(), &bytes).sell(0..3);

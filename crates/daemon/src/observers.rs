@@ -153,6 +153,10 @@ impl Observers {
         self.has_readers()
     }
 
+    pub(super) fn set_site(&mut self, site: Option<String>) {
+        self.to_log.send(Job::Site(site));
+    }
+
     pub(super) fn await_log(&mut self, decider: Sender<()>) {
         self.deciders.push(decider);
     }

@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use twinvol_admin::control::Query;
-use twinvol_admin::control::client::{self, Connection};
+use twinvol_admin::control::client::Daemon;
 use twinvol_admin::report::Report;
-use twinvol_host::directory::Directory;
 use twinvol_mirror::{Refusal, State};
 use twinvol_service::Refusal as ServiceRefusal;
 
@@ -17,7 +16,7 @@ const HICCUP: Duration = Duration::from_secs(5);
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 
 /// For a query that names the outcome, and so may be repeated.
-pub(crate) fn ask(directory: &Directory, query: &Query) -> Result<()> {
+pub(crate) fn ask(node: &impl Daemon, query: &Query) -> Result<()> {
     let cut_short = [Refusal::Interrupted.to_string(), ServiceRefusal::LinkLost.to_string()];
     let not_begun = [
         Refusal::NotLevel.to_string(),
@@ -25,30 +24,30 @@ pub(crate) fn ask(directory: &Directory, query: &Query) -> Result<()> {
         ServiceRefusal::NotLevel.to_string(),
     ];
     let mut flaps = 0..MOST_FLAPS;
-    while let Err(error) = client::ask(directory, query) {
+    while let Err(error) = node.ask(query) {
         let patience = match error.to_string() {
             reason if cut_short.contains(&reason) => PATIENCE,
             reason if not_begun.contains(&reason) => HICCUP,
             _ => return Err(error),
         };
-        ensure!(flaps.next().is_some() && await_connected(directory, patience)?.is_some(), error);
+        ensure!(flaps.next().is_some() && await_connected(node, patience)?.is_some(), error);
     }
     Ok(())
 }
 
-pub(crate) fn await_connected(directory: &Directory, patience: Duration) -> Result<Option<Report>> {
-    await_report(directory, patience, |it| it.status.state == State::Connected)
+pub(crate) fn await_connected(node: &impl Daemon, patience: Duration) -> Result<Option<Report>> {
+    await_report(node, patience, |it| it.status.state == State::Connected)
 }
 
 /// `None` if no such report has come in time.
 pub(crate) fn await_report(
-    directory: &Directory,
+    node: &impl Daemon,
     patience: Duration,
     fits: impl Fn(&Report) -> bool,
 ) -> Result<Option<Report>> {
     let began = Instant::now();
     while began.elapsed() < patience {
-        let report = Connection::require(directory)?.report()?;
+        let report = node.report()?;
         if fits(&report) {
             return Ok(Some(report));
         }

@@ -107,7 +107,15 @@ fn run(command: Command) -> Result<()> {
         Command::Diff { node, json, files: true, partition, .. } => {
             diff::files::diff(&node.directory(), partition, json)
         }
-        Command::Diff { node, json, ranges, .. } => diff::diff(&node.directory(), json, ranges),
+        Command::Diff { node, json, ranges, .. } => {
+            let directory = node.directory();
+            diff::diff(
+                &directory,
+                &format!("twinvol resolve {}", shell_word(&directory)),
+                json,
+                ranges,
+            )
+        }
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),
         Command::Snapshot { node, name } => snapshots::take(&node.directory(), name),

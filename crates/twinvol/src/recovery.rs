@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use twinvol_admin::control::client::{self, Connection, unexpected};
+use twinvol_admin::control::client::{self, Connection, Daemon, unexpected};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::access;
 use twinvol_host::directory::Directory;
@@ -91,10 +91,9 @@ fn show_and_promote(
     Ok(())
 }
 
-pub(super) fn accept(directory: &Directory, blank: bool, consent: &Consent) -> Result<()> {
+pub(super) fn accept(node: &impl Daemon, blank: bool, consent: &Consent) -> Result<()> {
     as_shown(consent.yes, || {
-        let Response::WouldAccept(acceptance) = client::ask(directory, &Query::PreviewAccept)?
-        else {
+        let Response::WouldAccept(acceptance) = node.ask(&Query::PreviewAccept)? else {
             return Err(unexpected());
         };
         let is_blank = acceptance.adoption == Some(Adoption::Blank);
@@ -105,12 +104,12 @@ pub(super) fn accept(directory: &Directory, blank: bool, consent: &Consent) -> R
              the whole volume is gone for good, pass --blank to start a blank one"
         );
         ensure!(is_blank || !blank, "this node needs no blank volume; run this without --blank");
-        let status = Connection::require(directory)?.report()?.status;
+        let status = node.report()?.status;
         let heading =
             format!("This is accepted for {}, and recorded in its audit log:", status.node);
         let lines = describe(&acceptance, &status).join("\n  ");
         confirm(&format!("{heading}\n  {lines}"), consent.yes)?;
-        client::ask(directory, &Query::Accept(acceptance)).map(drop)
+        node.ask(&Query::Accept(acceptance)).map(drop)
     })?;
     if consent.json {
         return print_json(&json!({ "accepted": true }));

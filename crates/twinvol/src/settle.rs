@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use twinvol_admin::control::client::{self, Connection};
+use twinvol_admin::control::client::Daemon;
 use twinvol_admin::control::{Query, Subject};
 use twinvol_admin::report::CopyReport;
-use twinvol_host::directory::Directory;
 use twinvol_mirror::{CopyId, EvidenceFile, Refusal};
 use twinvol_recover::case::{self, Case, Origin};
 
@@ -31,45 +30,61 @@ pub(super) struct Settle {
 
 pub(super) fn settle(Settle { node, id, evidence: file }: &Settle) -> Result<()> {
     let directory = node.directory();
-    let report = Connection::require(&directory)?.report()?;
-    let copy =
-        report.copies.iter().find(|it| it.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    if file.is_dir() {
+        return with_case(&directory, *id, file);
+    }
+    let (copy, evidence) = (find(&directory, *id)?, read(file)?);
+    readings::note_evidence(&directory, *id, &copy, &evidence, file)?;
+    record(&directory, *id, &copy, &evidence)
+}
+
+pub(super) fn with_case(node: &impl Daemon, id: CopyId, folder: &Path) -> Result<()> {
+    let copy = find(node, id)?;
+    check_case(node, id, &copy, folder)?;
+    let name = Path::new(folder.canonicalize()?.file_name().unwrap_or_default()).join(case::RECORD);
+    let name = name.display().to_string();
+    record(node, id, &copy, &EvidenceFile { name, ..read(&folder.join(case::RECORD))? })
+}
+
+fn find(node: &impl Daemon, id: CopyId) -> Result<CopyReport> {
+    let mut copies = node.report()?.copies.into_iter();
+    let copy = copies.find(|it| it.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
     ensure!(
         !copy.replica,
         "{id} is the other node's version, which may yet gain sales; resolve first, and settle the copy that is left"
     );
-    let read = |file: &Path| {
-        hash(file).with_context(|| format!("cannot read the evidence, {}", file.display()))
-    };
-    let evidence = if file.is_dir() {
-        check_case(&directory, *id, copy, file)?;
-        let name =
-            Path::new(file.canonicalize()?.file_name().unwrap_or_default()).join(case::RECORD);
-        EvidenceFile { name: name.display().to_string(), ..read(&file.join(case::RECORD))? }
-    } else {
-        let evidence = read(file)?;
-        readings::note_evidence(&directory, *id, copy, &evidence, file)?;
-        evidence
-    };
+    Ok(copy)
+}
+
+fn read(file: &Path) -> Result<EvidenceFile> {
+    hash(file).with_context(|| format!("cannot read the evidence, {}", file.display()))
+}
+
+fn record(
+    node: &impl Daemon,
+    id: CopyId,
+    copy: &CopyReport,
+    evidence: &EvidenceFile,
+) -> Result<()> {
     if let Some(earlier) = &copy.settled {
         eprintln!(
             "It was settled before, with {}. The audit log keeps both.",
             earlier.evidence.name
         );
     }
-    client::ask(&directory, &Query::Settle(*id, evidence.clone()))?;
+    node.ask(&Query::Settle(id, evidence.clone()))?;
     say!("Settled copy {id}. Keep {}, whose SHA-256 is {}.", evidence.name, evidence.sha256);
-    if !Connection::require(&directory)?.report()?.status.linked {
+    if !node.report()?.status.linked {
         eprintln!("The other node is out of reach, and records this when the two meet.");
     }
     Ok(())
 }
 
 /// A case from before `resolve` serves only if the loser has written nothing since.
-fn check_case(directory: &Directory, id: CopyId, copy: &CopyReport, folder: &Path) -> Result<()> {
+fn check_case(node: &impl Daemon, id: CopyId, copy: &CopyReport, folder: &Path) -> Result<()> {
     let Case { origin, gaps, .. } = Case::read(folder).context("nothing was settled")?;
     let Origin { loser, copy: named, fingerprint, .. } = origin;
-    let own = readings::fingerprint(directory, Subject::Copy(id))?;
+    let own = readings::fingerprint(node, Subject::Copy(id))?;
     let is_same = match &named {
         Some(named) => *named == copy.id,
         None => loser == copy.node && own.is_some() && own == fingerprint,

@@ -41,6 +41,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         admin: args.admin,
         trusted_keys: Vec::new(),
         operators: Vec::new(),
+        site: None,
         access: args.access,
         hold_grace: None,
         auto_merge: args.auto_merge.then_some(true),

@@ -25,6 +25,8 @@ pub struct Entry {
     pub number: u64,
     pub volume: String,
     pub node: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     #[serde(flatten)]
     pub event: Event,
     #[serde(default, skip_serializing_if = "String::is_empty")]
@@ -63,14 +65,25 @@ impl Event {
 }
 
 /// Returns the line that follows `at`, and moves `at` past it.
-pub(super) fn encode(at: &mut Anchor, identity: &Identity, event: Event) -> String {
+pub(super) fn encode(
+    at: &mut Anchor,
+    identity: &Identity,
+    site: Option<String>,
+    event: Event,
+) -> String {
     let (volume, node) = (identity.volume.clone(), identity.node.clone());
     let is_shadowed = |name| event.facts.contains_key(name);
     debug_assert!(
-        !["number", "volume", "node", "time", "event", "hash"].into_iter().any(is_shadowed)
+        !["number", "volume", "node", "site", "time", "event", "hash"].into_iter().any(is_shadowed)
     );
-    let entry =
-        Entry { number: at.entries.saturating_add(1), volume, node, event, hash: String::new() };
+    let entry = Entry {
+        number: at.entries.saturating_add(1),
+        volume,
+        node,
+        site,
+        event,
+        hash: String::new(),
+    };
     let mut line = serde_json::to_string(&entry).expect("it is plain data");
     line.pop();
     let head = hash(&at.head, line.as_bytes());

@@ -41,6 +41,7 @@ pub enum Job {
     /// The node has another store, with this anchor. As after a restart, the deeds that follow may
     /// be in the log already, anywhere past it.
     Rewind(Anchor),
+    Site(Option<String>),
 }
 
 pub enum Progress {
@@ -71,6 +72,7 @@ fn run(log: &mut Log, job: Job, input: &Receiver<Job>, report: impl Fn(Progress)
         for job in first.into_iter().chain(input.try_iter()) {
             match job {
                 Job::Append(more) => deeds.extend(more),
+                Job::Site(site) => log.site = site,
                 Job::Rewind(anchor) => {
                     // This is the old store's last chance, and the last check against its anchor.
                     match log.write(&std::mem::take(&mut deeds), true) {
@@ -104,13 +106,14 @@ fn run(log: &mut Log, job: Job, input: &Receiver<Job>, report: impl Fn(Progress)
 pub struct Log {
     pub path: PathBuf,
     pub identity: Identity,
+    pub site: Option<String>,
     pub anchor: Anchor,
     decisions: Decisions,
 }
 
 impl Log {
     pub fn new(path: PathBuf, identity: Identity, anchor: Anchor) -> Log {
-        Log { path, identity, anchor, decisions: Decisions::default() }
+        Log { path, identity, site: None, anchor, decisions: Decisions::default() }
     }
 
     /// Sees to it that each of `deeds`, all that there are since the anchor, is in the log once.
@@ -170,7 +173,8 @@ impl Log {
             }
             let mut unsynced_from = synced_bytes;
             for event in finding.into_iter().chain(unseen.into_news(logged)) {
-                let (line_start, line) = (at.bytes, entry::encode(&mut at, &self.identity, event));
+                let (line_start, line) =
+                    (at.bytes, entry::encode(&mut at, &self.identity, self.site.clone(), event));
                 if at.bytes - unsynced_from > MAX_UNSYNCED_BYTES {
                     file.sync_data()?;
                     unsynced_from = line_start;

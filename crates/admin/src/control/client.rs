@@ -126,6 +126,25 @@ impl Connection {
     }
 }
 
+/// A running node, here or [elsewhere](crate::fleet::remote).
+pub trait Daemon {
+    /// A refusal is an error.
+    fn ask(&self, query: &Query) -> Result<Response>;
+
+    fn report(&self) -> Result<Report> {
+        match self.ask(&Query::Status)? {
+            Response::Status(report) => Ok(*report),
+            _ => Err(unexpected()),
+        }
+    }
+}
+
+impl Daemon for Directory {
+    fn ask(&self, query: &Query) -> Result<Response> {
+        ask(self, query)
+    }
+}
+
 pub fn ask(directory: &Directory, query: &Query) -> Result<Response> {
     Connection::require(directory)?.ask(query)
 }

@@ -57,6 +57,25 @@ impl Condition {
         each.min().unwrap_or(Condition::Unreachable)
     }
 
+    /// Nodes date their states, losses and copies, but not their other problems.
+    pub(super) fn since(self, nodes: &[&Report]) -> Option<u64> {
+        let states = nodes.iter().flat_map(|it| it.state_since_unix_seconds);
+        match self {
+            Condition::Loss => {
+                let losses =
+                    nodes.iter().flat_map(|it| [&it.status.losses, &it.status.possible_losses]);
+                losses.flatten().map(|it| it.seen_unix_seconds).min()
+            }
+            Condition::Unsettled => {
+                let copies = nodes.iter().flat_map(|it| &it.copies).filter(|it| it.is_unsettled());
+                copies.map(|it| it.created_unix_seconds).min()
+            }
+            Condition::NotServing | Condition::Blocked | Condition::Attention => None,
+            Condition::Connected | Condition::Failed => states.max(),
+            _ => states.min(),
+        }
+    }
+
     pub fn name(self) -> &'static str {
         self.described().0
     }

@@ -15,6 +15,7 @@ pub mod condition;
 pub mod inventory;
 pub mod key_file;
 pub mod later_keys;
+pub mod remote;
 pub mod site;
 pub mod steps;
 pub mod survey;

@@ -1,19 +1,22 @@
-//! `twinvol fleet serve`: the fleet's page, and one for each pair. It asks the nodes only while
+//! `twinvol fleet serve`: the fleet's page, one for each pair, and each node's metrics. It asks the nodes only while
 //! someone is looking, and only what a read-only key may ask.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use serde_json::json;
 use twinvol_host::directory::keys::SecretKey;
 
 use super::ask::ask_all;
+use super::remote::ask_within;
 use super::survey::{Pair, survey};
 use super::{inventory, later_keys};
+use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
-use crate::http::page;
 use crate::http::recent::Recent;
-use crate::http::server::Reply;
+use crate::http::server::{Reply, Request};
+use crate::http::{metrics, page};
 use crate::report::diff::Diff;
 
 const SURVEY_LIFETIME: Duration = Duration::from_secs(4);
@@ -33,7 +36,8 @@ impl Site {
     }
 
     /// The inventory is read each time, so that a change to it needs no restart.
-    pub fn route(&self, path: &str) -> Result<Reply> {
+    pub fn route(&self, request: &Request<'_>) -> Result<Reply> {
+        let path = request.path;
         if let Some(asset) = page::asset(path) {
             return Ok(asset);
         }
@@ -41,6 +45,17 @@ impl Site {
         if path == "/" {
             let pairs = self.fleet.get((), || self.survey(inventory));
             return Ok(page::fleet(&pairs));
+        }
+        if path == "/targets" {
+            return targets(&inventory, request.host.context("the request has no Host")?);
+        }
+        if let Some((_, node)) = nodes(&inventory).find(|it| metrics_path(it.1) == path) {
+            let Response::Metrics(lines) =
+                ask_within(node, &self.key, &Query::Metrics, self.timeout)?
+            else {
+                bail!(Failure::Nonsense);
+            };
+            return Ok(Reply::found(metrics::PLAIN, lines.join("\n") + "\n"));
         }
         let name = path.strip_prefix(page::PAIR_PATH).unwrap_or_default();
         let Some(lines) = inventory.remove_entry(name) else {
@@ -74,4 +89,26 @@ impl Site {
         }
         diffs
     }
+}
+
+fn nodes(inventory: &inventory::Inventory) -> impl Iterator<Item = (&String, &Endpoint)> {
+    inventory.iter().flat_map(|(pair, lines)| {
+        lines.iter().flat_map(|it| &it.endpoint).map(move |it| (pair, it))
+    })
+}
+
+fn metrics_path(node: &Endpoint) -> String {
+    format!("/metrics-{}", hex::encode(node.address.to_string()))
+}
+
+/// For Prometheus's discovery over HTTP. It asks no node, so one that is down stays a target.
+fn targets(inventory: &inventory::Inventory, host: &str) -> Result<Reply> {
+    let target = |(pair, node): (_, &Endpoint)| {
+        let (instance, path) = (node.address.to_string(), metrics_path(node));
+        json!({ "targets": [host], "labels": { "pair": pair, "instance": instance, "__metrics_path__": path } })
+    };
+    Ok(Reply::found(
+        "application/json",
+        serde_json::to_string(&Vec::from_iter(nodes(inventory).map(target)))?,
+    ))
 }

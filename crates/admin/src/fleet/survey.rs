@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use twinvol_host::directory::keys::SecretKey;
-use twinvol_host::units::{size, span};
+use twinvol_host::units::{size, span, unix_time};
 use twinvol_mirror::{Access, Freshness, State};
 
 use super::ask::ask_all_fairly;
@@ -27,7 +27,13 @@ const SHOWN_CLIENTS: usize = 2;
 #[derive(Serialize)]
 pub struct Pair {
     pub pair: String,
+    /// As its nodes' settings have it.
+    pub site: Option<String>,
     pub condition: Condition,
+    /// When that began, if a node knows.
+    pub since_unix_seconds: Option<u64>,
+    /// The nodes that are known to run the service. `None` if neither is known to have one.
+    pub sellers: Option<BTreeSet<String>>,
     /// Acknowledged writes that are on one disk only, as far as the nodes that answered know.
     pub unmirrored_bytes: u64,
     /// Both nodes answered, or the one that did is linked to the other. If not, there may be more.
@@ -129,7 +135,22 @@ impl Pair {
         }
         let unmirrored_bytes = condition::unmirrored_bytes(&reports);
         let all_seen = reports.len() > 1 || reports.iter().any(|it| it.status.linked);
-        Pair { pair, condition, unmirrored_bytes, all_seen, problems, nodes }
+        let site = reports.iter().find_map(|it| it.site.clone());
+        let since_unix_seconds = condition.since(&reports);
+        let services = Vec::from_iter(reports.iter().flat_map(|it| &it.service));
+        let sellers = services.iter().flat_map(|it| it.serving_on.clone());
+        let sellers = (!services.is_empty()).then(|| sellers.collect());
+        Pair {
+            pair,
+            site,
+            since_unix_seconds,
+            sellers,
+            condition,
+            unmirrored_bytes,
+            all_seen,
+            problems,
+            nodes,
+        }
     }
 
     /// Why these are not two nodes of one pair that have both answered.
@@ -154,13 +175,29 @@ impl Pair {
         }
     }
 
+    /// How long it has been in its condition, in one word.
+    pub fn since(&self) -> String {
+        let age = |since| in_one_word(unix_time().as_secs().saturating_sub(since));
+        self.since_unix_seconds.map_or("?".into(), age)
+    }
+
+    /// In one word.
+    pub fn seller(&self) -> String {
+        match &self.sellers {
+            Some(nodes) if !nodes.is_empty() => Vec::from_iter(nodes.iter().cloned()).join("+"),
+            Some(_) if self.all_seen => "nobody".into(),
+            None if self.all_seen => "-".into(),
+            _ => "?".into(),
+        }
+    }
+
     /// The age of its newest backup, in one word. Nodes that are apart may each have their own.
     pub fn backup(&self) -> String {
         let known = self.answering().filter_map(|(_, it)| it.backup.as_ref());
         let known = Vec::from_iter(known.map(|it| (it.newest.is_none(), it.age_seconds)));
         let is_one = self.answering().any(|(_, it)| it.status.state == State::Connected);
         match if is_one { known.iter().min() } else { known.iter().max() } {
-            Some(&(false, age)) => span(age).split(' ').take(1).collect(),
+            Some(&(false, age)) => in_one_word(age),
             Some((true, _)) => "never".into(),
             None if self.answering().count() > 0 => "unset".into(),
             None => "?".into(),
@@ -232,6 +269,10 @@ impl Pair {
         }
         copies
     }
+}
+
+fn in_one_word(seconds: u64) -> String {
+    span(seconds).split(' ').take(1).collect()
 }
 
 fn inventorys_mistake(nodes: &[Member], reports: &[&Report]) -> Option<String> {

@@ -112,10 +112,16 @@ enum Dialect {
     Plain,
 }
 
+pub(crate) const PLAIN: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+pub fn plain_lines(report: &Report) -> Vec<String> {
+    render(report, Dialect::Plain).lines().map(str::to_owned).collect()
+}
+
 /// OpenMetrics, unless the caller likes plain text better.
 pub fn reply(request: &Request<'_>, report: &Report) -> Reply {
     if request.liking("text/plain") > request.liking("application/openmetrics-text") {
-        Reply::found("text/plain; version=0.0.4; charset=utf-8", render(report, Dialect::Plain))
+        Reply::found(PLAIN, render(report, Dialect::Plain))
     } else {
         let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
         Reply::found(kind, render(report, Dialect::OpenMetrics) + "# EOF\n")
@@ -124,7 +130,8 @@ pub fn reply(request: &Request<'_>, report: &Report) -> Reply {
 
 fn render(report: &Report, dialect: Dialect) -> String {
     let status = &report.status;
-    let labels = format!("volume=\"{}\",node=\"{}\"", status.volume, status.node);
+    let site = report.site.as_ref().map(|it| format!(",site=\"{it}\"")).unwrap_or_default();
+    let labels = format!("volume=\"{}\",node=\"{}\"{site}", status.volume, status.node);
     let mut page = Page { text: String::new(), labels, family: "", dialect };
 
     page.family("build", "info", "The daemon's version");

@@ -44,6 +44,8 @@ impl Reply {
 pub struct Request<'a> {
     /// Without its query.
     pub path: &'a str,
+    /// How the caller has addressed this server.
+    pub(crate) host: Option<&'a str>,
     /// The media types of its `Accept` headers, with their parameters.
     accepted: Vec<&'a str>,
 }
@@ -115,8 +117,10 @@ fn respond(
     let mut words = head.first().map_or("", String::as_str).split([' ', '?']);
     let (method, path) = (words.next().unwrap_or(""), words.next().unwrap_or(""));
     let headers = head.iter().filter_map(|it| it.split_once(':'));
+    let host = headers.clone().find(|it| it.0.eq_ignore_ascii_case("host")).map(|it| it.1.trim());
     let accept = headers.filter(|(name, _)| name.eq_ignore_ascii_case("accept"));
-    let request = Request { path, accepted: accept.flat_map(|(_, it)| it.split(',')).collect() };
+    let request =
+        Request { path, host, accepted: accept.flat_map(|(_, it)| it.split(',')).collect() };
 
     let Reply { status, content_type, body } = match method {
         "GET" | "HEAD" => route(&request).unwrap_or_else(|error| {

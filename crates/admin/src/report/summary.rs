@@ -89,6 +89,9 @@ pub fn render(report: &Report) -> String {
     let ids = if ids.is_empty() { String::new() } else { format!(" ({})", ids.join(", ")) };
     row("health", &wrap(&format!("{}{ids}", report.health.name())));
     let (total, used) = (size(status.size_bytes), size(status.used_bytes));
+    if let Some(site) = &report.site {
+        row("site", site);
+    }
     row("volume", &format!("{} ({total}, {used} used)", status.volume));
     row("node", &status.node);
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));

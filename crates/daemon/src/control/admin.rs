@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use socket2::Socket;
-use twinvol_admin::control::admin::Roster;
 use twinvol_admin::control::admin::lobby::{Guest, Lobby};
+use twinvol_admin::control::admin::{MAX_RANGES, Roster};
 use twinvol_admin::control::{Query, Response, read_query, write_line};
 use twinvol_host::directory::changes::check_for_afar;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::operators::Operator;
 use twinvol_host::system::net::Impatient;
-use twinvol_mirror::Asker;
+use twinvol_mirror::{Adoption, Asker};
+use twinvol_service::Ask;
 
 use crate::Handle;
 
@@ -22,8 +23,6 @@ use crate::Handle;
 const MAX_CONNECTIONS: usize = 8;
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
 const SEND_LIMIT: Duration = Duration::from_secs(30);
-/// Keeps the answer to `Diff` to a few hundred kilobytes.
-const MAX_RANGES: usize = 1000;
 
 pub(crate) fn start(listener: Socket, roster: Roster, handle: Handle) -> io::Result<()> {
     let lobby = Lobby::new(listener, roster.clone())?;
@@ -74,11 +73,25 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
 /// In particular, no operator can read the volume's contents or change keys from afar.
 fn authorise(operator: &Operator, query: &Query) -> Result<()> {
     match query {
-        Query::Status | Query::Preview(_) | Query::Succession | Query::Log(_) => {}
+        Query::PreviewAccept
+        | Query::Fingerprint(_)
+        | Query::Metrics
+        | Query::Status
+        | Query::Preview(_)
+        | Query::Succession
+        | Query::Log(_) => {}
         Query::Diff { max_ranges } => {
             ensure!(*max_ranges <= MAX_RANGES, "ask for at most {MAX_RANGES} ranges");
         }
-        Query::ResolveExactly(..) | Query::Release(_) | Query::Set(_) => ensure!(
+        Query::Accept(it) if it.adoption == Some(Adoption::Blank) => {
+            bail!("a blank volume can be accepted only on the node itself")
+        }
+        Query::ResolveExactly(..)
+        | Query::Release(_)
+        | Query::Set(_)
+        | Query::Accept(_)
+        | Query::Settle(..)
+        | Query::Service(Ask::Move(_)) => ensure!(
             !operator.read_only,
             "operator {}'s key is read-only on this node; use one that was added without \
              --read-only",
@@ -138,8 +151,15 @@ mod tests {
             (Query::Set(vec!["nbd_insecure=true".parse().unwrap()]), [false, false]),
             (Query::TakeBackups { outage: None }, [false, false]),
             (Query::Withdraw, [false, false]),
-            (Query::PreviewAccept, [false, false]),
-            (Query::Accept(acceptance), [false, false]),
+            (Query::PreviewAccept, [true, true]),
+            (Query::Accept(acceptance.clone()), [false, true]),
+            (
+                Query::Accept(Acceptance { adoption: Some(Adoption::Blank), ..acceptance }),
+                [false, false],
+            ),
+            (Query::Service(Ask::Move("b".into())), [false, true]),
+            (Query::Service(Ask::Stop), [false, false]),
+            (Query::Service(Ask::Start { force: true }), [false, false]),
             (Query::TakeHold(ShownClients::OutOfReach), [false, false]),
             (Query::ReleaseHold(ShownClients::OutOfReach), [false, false]),
             (Query::Unfence(ShownClients::OutOfReach), [false, false]),

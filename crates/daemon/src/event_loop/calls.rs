@@ -94,6 +94,7 @@ impl EventLoop {
                 if let Some(machine) = &mut self.machine {
                     machine.retune(&settings, config.scrub_bytes_per_second);
                 }
+                self.observers.set_site(settings.site.clone());
                 self.settings = *settings;
             }
             Call::SetRoutes(routes) => {

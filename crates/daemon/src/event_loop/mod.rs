@@ -130,7 +130,8 @@ impl EventLoop {
         let stop = Stop::new(registry, config.periods().stop())?;
         let (sender, calls) = mpsc::channel();
         let (identity, anchor) = (parts.node.identity().clone(), parts.node.witness().anchor);
-        let audit_log = Log::new(parts.directory.audit_log(), identity, anchor);
+        let mut audit_log = Log::new(parts.directory.audit_log(), identity, anchor);
+        audit_log.site = settings.site.clone();
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
             service: ServiceDriver::new(

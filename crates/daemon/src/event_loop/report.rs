@@ -63,6 +63,7 @@ impl EventLoop {
         Report {
             damage: Damage::seen_by(&status).since(self.disk.earlier_damage),
             status,
+            site: self.settings.site.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key: self.link.own_key(),
             trusted_keys: self.link.trusted_keys().to_vec(),

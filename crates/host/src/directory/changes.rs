@@ -13,7 +13,8 @@ use super::settings::{NbdAddress, Settings};
 use super::{AUDITED, Directory, SETTINGS};
 
 /// The others could lock an operator out, open the volume to the network, or weaken a promise.
-const KEYS_FROM_AFAR: [&str; 13] = [
+const KEYS_FROM_AFAR: [&str; 14] = [
+    "site",
     "link_timeout",
     "patience",
     "peer_patience",

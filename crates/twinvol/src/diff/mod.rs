@@ -3,21 +3,26 @@
 pub(super) mod files;
 
 use anyhow::Result;
-use twinvol_admin::control::client::{self, unexpected};
+use twinvol_admin::control::client::{Daemon, unexpected};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::diff::{Changes, Diff, SideReport, TableReport, Tally};
 use twinvol_admin::report::partitions::Scheme;
-use twinvol_host::directory::Directory;
 use twinvol_host::units::{block_bytes, blocks, date, size};
 use twinvol_mirror::Rule;
 
-use super::{print_json, shell_word};
+use super::print_json;
 
 const MAP_WIDTH: usize = 64;
 
-pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> Result<()> {
+/// `resolve` is the command that would decide it, without options.
+pub(super) fn diff(
+    node: &impl Daemon,
+    resolve: &str,
+    json: bool,
+    ranges: Option<usize>,
+) -> Result<()> {
     let max_ranges = ranges.unwrap_or(if json { 10_000 } else { 5 });
-    let Response::Diff(diff) = client::ask(directory, &Query::Diff { max_ranges })? else {
+    let Response::Diff(diff) = node.ask(&Query::Diff { max_ranges })? else {
         return Err(unexpected());
     };
     if json {
@@ -42,7 +47,7 @@ pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> 
         print_table(&diff, table)?;
     }
     match &diff.sides[..] {
-        [first, second] => print_choices(directory, &diff, [first, second]),
+        [first, second] => print_choices(resolve, &diff, [first, second]),
         _ => Ok(()),
     }
 }
@@ -125,8 +130,8 @@ fn print_table(diff: &Diff, table: &TableReport) -> Result<()> {
     Ok(())
 }
 
-fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) -> Result<()> {
-    let resolve = format!("twinvol resolve {} --winner", shell_word(directory));
+fn print_choices(resolve: &str, diff: &Diff, sides: [&SideReport; 2]) -> Result<()> {
+    let resolve = format!("{resolve} --winner");
     let [first, second] = sides;
     say!("\nTo decide (each asks first, and takes --dry-run):");
     for (winner, loser) in [(first, second), (second, first)] {

@@ -8,7 +8,7 @@ use clap::{Args, Id, Subcommand};
 use twinvol_host::directory::settings::{HostPort, check_name};
 use twinvol_mirror::CopyId;
 
-use crate::args::{Node, Terms, copy_id};
+use crate::args::{Consent, Node, Terms, copy_id};
 
 #[derive(Subcommand)]
 pub(crate) enum FleetCommand {
@@ -33,6 +33,9 @@ pub(crate) enum FleetCommand {
         /// Only these pairs; * and ? are wildcards
         #[arg(value_name = "PAIR")]
         pairs: Vec<String>,
+        /// Leave out the pairs with which all is well
+        #[arg(long)]
+        problems: bool,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -61,7 +64,9 @@ pub(crate) enum FleetCommand {
     #[command(mut_arg("all", |all| all.conflicts_with(Resettable::<Id>::Reset)))]
     #[command(mut_arg("pairs", |pairs| pairs.value_name("PAIR|KEY=VALUE")))]
     Set(Action),
-    /// Serve a read-only page of the fleet, in the foreground; a read-only key is enough
+    #[command(flatten)]
+    OnePair(OnePair),
+    /// Serve a read-only page of the fleet and its metrics, in the foreground; a read-only key is enough
     Serve {
         #[command(flatten)]
         fleet: Fleet,
@@ -69,6 +74,62 @@ pub(crate) enum FleetCommand {
         #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7780")]
         http: HostPort,
     },
+}
+
+#[derive(Subcommand)]
+pub(crate) enum OnePair {
+    /// Show what each side of one pair wrote
+    Diff {
+        #[command(flatten)]
+        target: Target,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Accept one pair's loss, or an old volume, as `twinvol accept` does
+    Accept {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Record that a copy's sales have been dealt with
+    Settle {
+        #[command(flatten)]
+        target: Target,
+        /// As `fleet status` lists it
+        #[arg(value_parser = copy_id)]
+        id: CopyId,
+        /// The folder that `recover` made of this copy. Only a hash is kept
+        #[arg(long, value_name = "CASE")]
+        evidence: PathBuf,
+    },
+    /// Move one pair's service
+    #[command(subcommand)]
+    Service(ServiceCommand),
+}
+
+#[derive(Subcommand)]
+pub(crate) enum ServiceCommand {
+    /// Stop it on one node, and start it on the other
+    Move {
+        #[command(flatten)]
+        target: Target,
+        /// The node that is to serve
+        #[arg(value_name = "NODE")]
+        to: String,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct Target {
+    #[command(flatten)]
+    pub(super) fleet: Fleet,
+    /// As the inventory names it
+    pub(super) pair: String,
+    /// The node to ask, which matters while the two are apart
+    #[arg(long, value_name = "NAME")]
+    pub(super) node: Option<String>,
 }
 
 #[derive(Args)]

@@ -2,12 +2,14 @@
 
 mod args;
 mod audit;
+mod one_pair;
 mod tables;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use twinvol_admin::fleet::condition::Condition;
 use twinvol_admin::fleet::site::Site;
 use twinvol_admin::fleet::steps::{self, Outcome, Step};
 use twinvol_admin::fleet::survey::{Pair, survey};
@@ -33,7 +35,10 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
     match command {
         FleetCommand::Keygen(file) => keygen(&file.path()?),
         FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
-        FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
+        FleetCommand::Status { fleet, pairs, problems, json } => {
+            status(&fleet, &pairs, problems, json)
+        }
+        FleetCommand::OnePair(command) => one_pair::run(&command),
         FleetCommand::Audit(args) => audit::audit(&args),
         FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
@@ -112,13 +117,15 @@ fn line(directory: &Directory, pair: Option<String>, address: Option<HostPort>) 
     Ok(())
 }
 
-fn status(fleet: &Fleet, patterns: &[String], json: bool) -> Result<()> {
+fn status(fleet: &Fleet, patterns: &[String], only_problems: bool, json: bool) -> Result<()> {
     let pairs = fleet.survey(fleet.inventory(patterns)?, &fleet.secret_key()?)?;
+    let is_shown = |it: &&Pair| !only_problems || it.condition != Condition::Connected;
+    let shown = Vec::from_iter(pairs.iter().filter(is_shown));
     if json {
         let health = pairs.first().map(|worst| worst.condition.health());
-        print_json(&json!({ "health": health, "pairs": pairs }))?;
+        print_json(&json!({ "health": health, "pairs": shown }))?;
     } else {
-        say!("{}", tables::status(&pairs));
+        say!("{}", tables::status(&pairs, &shown));
     }
     let unasked = pairs.iter().flat_map(|pair| &pair.nodes).filter(|node| node.error.is_some());
     let count = unasked.count();
@@ -132,7 +139,7 @@ fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
     let site = Site::new(fleet.inventory_path()?, fleet.secret_key()?, fleet.timeout);
     let listener = net::listen_tcp(address.resolve()?[0])
         .with_context(|| format!("cannot listen on {address}; free it, or pass another --http"))?;
-    http::server::start(listener, move |request| site.route(request.path))?;
+    http::server::start(listener, move |request| site.route(request))?;
     eprintln!("The fleet's page is at http://{address}/");
     loop {
         std::thread::park();

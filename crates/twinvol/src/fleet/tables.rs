@@ -8,8 +8,8 @@ use twinvol_admin::fleet::survey::{Member, Pair};
 use twinvol_admin::report::Report;
 use twinvol_admin::report::summary::state_name;
 
-/// `pairs` is sorted by condition.
-pub(super) fn status(pairs: &[Pair]) -> String {
+/// `pairs` is sorted by condition. Only the `shown` ones get a row.
+pub(super) fn status(pairs: &[Pair], shown: &[&Pair]) -> String {
     let health = pairs.first().map_or("OK", |worst| worst.condition.health().name());
     let headline = pairs.chunk_by(|one, other| one.condition == other.condition).map(|alike| {
         let condition = alike[0].condition;
@@ -26,11 +26,12 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     );
     let row = |pair| row(pair, versions.len() > 1);
 
-    let heading = ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "BACKUP", "NODES"]
-        .map(String::from);
-    let rows = align([heading].into_iter().chain(pairs.iter().map(row)).collect());
+    let heading =
+        ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "BACKUP", "FOR", "SELLER", "NODES"]
+            .map(String::from);
+    let rows = align([heading].into_iter().chain(shown.iter().copied().map(row)).collect());
     text += &format!("\n{}", rows[0]);
-    for (row, pair) in rows[1..].iter().zip(pairs) {
+    for (row, pair) in rows[1..].iter().zip(shown) {
         text += &format!("\n{row}");
         text.extend(pair.kept_copies().map(|copy| format!("\n    {copy}")));
         text.extend(pair.problems.iter().map(|problem| format!("\n    {problem}")));
@@ -38,7 +39,7 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     text
 }
 
-fn row(pair: &Pair, with_versions: bool) -> [String; 7] {
+fn row(pair: &Pair, with_versions: bool) -> [String; 9] {
     let node = |node: &Member| match &node.status {
         Some(Report { status, version, .. }) => {
             let version = if with_versions { format!(" on {version}") } else { String::new() };
@@ -55,6 +56,8 @@ fn row(pair: &Pair, with_versions: bool) -> [String; 7] {
         if_known(pair.copies().len().to_string()),
         pair.holder(),
         pair.backup(),
+        pair.since(),
+        pair.seller(),
         pair.nodes.iter().map(node).collect::<Vec<_>>().join(", "),
     ]
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use twinvol_admin::control::client::{self, unexpected};
+use twinvol_admin::control::client::{Daemon, unexpected};
 use twinvol_admin::control::{Query, Response, Subject};
 use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
@@ -14,8 +14,8 @@ use twinvol_host::directory::readings::Reading;
 use twinvol_host::units::unix_millis;
 use twinvol_mirror::{CopyId, EvidenceFile};
 
-pub(crate) fn fingerprint(directory: &Directory, subject: Subject) -> Result<Option<String>> {
-    match client::ask(directory, &Query::Fingerprint(subject))? {
+pub(crate) fn fingerprint(node: &impl Daemon, subject: Subject) -> Result<Option<String>> {
+    match node.ask(&Query::Fingerprint(subject))? {
         Response::Fingerprint(it) => Ok(it.map(|it| format!("{it:016x}"))),
         _ => Err(unexpected()),
     }

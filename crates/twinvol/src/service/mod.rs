@@ -6,6 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use twinvol_admin::control::client::Daemon;
 use twinvol_admin::control::client::{self, Connection};
 use twinvol_admin::control::{Query, Response};
 use twinvol_admin::report::{Report, service};
@@ -46,13 +47,13 @@ impl Place {
     }
 }
 
-fn ask(directory: &Directory, ask: Ask) -> Result<()> {
-    flaps::ask(directory, &Query::Service(ask))?;
-    status(directory, false)
+pub(crate) fn ask(node: &impl Daemon, ask: Ask) -> Result<()> {
+    flaps::ask(node, &Query::Service(ask))?;
+    status(node, false)
 }
 
-fn status(directory: &Directory, json: bool) -> Result<()> {
-    let report = Connection::require(directory)?.report()?;
+fn status(node: &impl Daemon, json: bool) -> Result<()> {
+    let report = node.report()?;
     let status = report.service.as_ref().ok_or(Refusal::Unset)?;
     let text = match json {
         true => serde_json::to_string_pretty(status)?,

@@ -19,6 +19,8 @@ use twinvol_host::directory::operators::Operator;
 
 use crate::tls::Credentials;
 
+/// Keeps the answer to `Diff` to a few hundred kilobytes.
+pub const MAX_RANGES: usize = 1000;
 /// Apart from the link's version, so that one operator's machine can ask nodes of many versions.
 const PROTOCOL: &str = "twinvol-admin/1";
 

@@ -7,7 +7,7 @@ mod matters;
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
@@ -16,9 +16,10 @@ use twinvol_mirror::Witness;
 
 pub use self::archive::Archive;
 pub use self::case::{Case, Kind, Standing, Step};
+use super::remote::ask_within;
 use super::survey::Pair;
 use crate::audit::{Audit, Event};
-use crate::control::admin::client::{self, Endpoint, Failure};
+use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 
 /// Pairs that are audited side by side.
@@ -124,10 +125,8 @@ fn fetch(
     key: &SecretKey,
 ) -> Result<Witness> {
     ensure!(!is_second, "both nodes give this name; correct the inventory");
-    let addresses = endpoint.address.resolve().map_err(|_| Failure::NoSuchName)?;
     archive.fetch(pair, node, |known| {
-        let (query, deadline) = (Query::Log(known), Instant::now() + PIECE_LIMIT);
-        match client::ask(&addresses, endpoint.key, key, &query, deadline)? {
+        match ask_within(endpoint, key, &Query::Log(known), PIECE_LIMIT)? {
             Response::Log(piece) => Ok(piece),
             _ => bail!(Failure::Nonsense),
         }

@@ -38,7 +38,7 @@ pub fn fleet(pairs: &[Pair]) -> Reply {
         section #pairs .panel {
             table {
                 tr {
-                    th { "Pair" } th { "Condition" } th { "Holder" } th { "Nodes" }
+                    th { "Pair" } th { "Condition" } th { "For" } th { "Seller" } th { "Holder" } th { "Nodes" }
                     th.number { "On one disk only" } th.number { "Copies" }
                     th.number { "Backup" }
                 }
@@ -63,11 +63,15 @@ fn rows(pair: &Pair) -> Markup {
     let copies = pair.copies().len();
     html! {
         tr.pair {
-            td { a href=(link(pair)) { (pair.pair) } }
+            td { a href=(link(pair)) { (pair.pair) }
+                @if let Some(site) = pair.site.as_ref().filter(|it| **it != pair.pair) { " " span.quiet { (site) } }
+            }
             td {
                 span class={ "pill " (pair.condition.health().name()) } { (pair.condition.name()) }
                 @if let Some(progress) = progress { (bar(&progress)) (progress.percent()) "%" }
             }
+            td { (pair.since()) }
+            td { (pair.seller()) }
             td { (pair.holder()) }
             td.members {
                 @for node in &pair.nodes {
@@ -82,10 +86,10 @@ fn rows(pair: &Pair) -> Markup {
             td.number { (pair.backup()) }
         }
         @for copy in pair.kept_copies() {
-            tr.problem { td {} td.long.quiet colspan="6" { (sentence(&copy)) } }
+            tr.problem { td {} td.long.quiet colspan="8" { (sentence(&copy)) } }
         }
         @for problem in &pair.problems {
-            tr.problem { td {} td.long colspan="6" { (sentence(problem)) } }
+            tr.problem { td {} td.long colspan="8" { (sentence(problem)) } }
         }
     }
 }

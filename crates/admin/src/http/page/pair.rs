@@ -37,14 +37,14 @@ pub fn node(report: &Report, diff: Option<&Diff>) -> Reply {
     let status = &report.status;
     let (meaning, action) = explain(report);
     let headline = Headline {
-        title: &status.volume,
+        title: report.site.as_ref().unwrap_or(&status.volume),
         state: state_name(status.state),
         health: report.health,
         meaning,
         action,
         problems: &Vec::from_iter(report.troubles().map(|found| found.message.clone())),
     };
-    let trail = html! { span { (status.volume) } span { "node " (status.node) } };
+    let trail = html! { @if let Some(site) = &report.site { span { (site) } } span { (status.volume) } span { "node " (status.node) } };
     let sides = vec![Side::Asked(report), Side::PeerOf(report)];
     let copies = Vec::from_iter(&report.copies);
     render(&headline, &trail, sides, &Vec::from_iter(diff), &copies)

@@ -1,0 +1,59 @@
+//! A node's own commands, run from afar on one pair.
+
+use anyhow::{Result, bail, ensure};
+use twinvol_admin::control::Query;
+use twinvol_admin::control::admin::MAX_RANGES;
+use twinvol_admin::control::client::Daemon;
+use twinvol_admin::fleet::remote::Remote;
+use twinvol_service::Ask;
+
+use super::args::{OnePair, ServiceCommand, Target};
+use crate::{diff, recovery, service, settle};
+
+pub(super) fn run(command: &OnePair) -> Result<()> {
+    match command {
+        OnePair::Diff { target, json } => on(target, |nodes| {
+            let resolve = format!("twinvol fleet resolve {}", target.pair);
+            diff::diff(the_one(&nodes)?, &resolve, *json, json.then_some(MAX_RANGES))
+        }),
+        OnePair::Accept { target, consent } => on(target, |mut nodes| {
+            if nodes.iter().any(has_something_to_accept) {
+                nodes.retain(has_something_to_accept);
+            }
+            recovery::accept(the_one(&nodes)?, false, consent)
+        }),
+        OnePair::Settle { target, id, evidence } => on(target, |nodes| {
+            ensure!(
+                evidence.is_dir(),
+                "{} is no folder of `twinvol recover`; other evidence is held against what was \
+                 mounted on the node, so run `twinvol settle` there",
+                evidence.display()
+            );
+            settle::with_case(&nodes[0], *id, evidence)
+        }),
+        OnePair::Service(ServiceCommand::Move { target, to }) => {
+            on(target, |nodes| service::ask(&nodes[0], Ask::Move(to.clone())))
+        }
+    }
+}
+
+fn on(target: &Target, act: impl FnOnce(Vec<Remote<'_>>) -> Result<()>) -> Result<()> {
+    let Target { fleet, pair, node } = target;
+    let (inventory, key) = (fleet.inventory(std::slice::from_ref(pair))?, fleet.secret_key()?);
+    ensure!(inventory.len() == 1, "{pair} matches {} pairs; name one", inventory.len());
+    act(Remote::all(&fleet.survey(inventory, &key)?[0], node.as_deref(), &key)?)
+}
+
+fn has_something_to_accept(node: &Remote<'_>) -> bool {
+    node.ask(&Query::PreviewAccept).is_ok()
+}
+
+/// Nodes that are apart each know only their own side.
+fn the_one<'a, 'b>(nodes: &'b [Remote<'a>]) -> Result<&'b Remote<'a>> {
+    match nodes {
+        [one, other] if !(one.is_linked && other.is_linked) => {
+            bail!("the nodes are apart; choose with --node {} or --node {}", one.name, other.name)
+        }
+        _ => Ok(&nodes[0]),
+    }
+}
