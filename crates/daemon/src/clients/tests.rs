@@ -1,6 +1,6 @@
 //! One client on a real socket: the dates of its requests, and the ways in which it can end.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 
@@ -99,6 +99,20 @@ fn a_request_is_dated_before_its_first_byte_and_after_the_last_idle_turn() {
     let [first, second] = scene.turn()[..] else { panic!("both are whole") };
     assert!((before_idle_turn..=first_began).contains(&first));
     assert!((first_began..=second_began).contains(&second));
+}
+
+#[test]
+fn a_client_that_reads_wakes_the_node_only_if_its_socket_was_full() {
+    let (mut scene, mut socket) = Scene::new();
+    for (bytes, wakes) in [(16, false), (8 << 20, true), (16, false)] {
+        let (stream, mut output) = (&mut scene.client.stream, &vec![0; bytes][..]);
+        while stream.send(&mut output).unwrap() > 0 {}
+        stream.await_room(scene.poll.registry(), Token(0)).unwrap();
+        scene.look();
+        socket.read_exact(&mut vec![0; bytes - output.len()]).unwrap();
+        scene.look();
+        assert_eq!(scene.waiter.events().0.count(), usize::from(wakes), "{bytes} bytes");
+    }
 }
 
 #[test]

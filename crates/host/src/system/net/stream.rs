@@ -28,6 +28,8 @@ pub struct Stream {
     tls: Option<Box<rustls::Connection>>,
     readable: bool,
     writable: bool,
+    /// Room for output causes an event.
+    hears_of_room: bool,
     /// The end of the input has arrived, though perhaps behind data.
     input_ends: bool,
     hung_up: bool,
@@ -55,6 +57,7 @@ impl Stream {
             tls,
             readable,
             writable,
+            hears_of_room: true,
             input_ends,
             hung_up,
             sent_bytes,
@@ -78,6 +81,17 @@ impl Stream {
     /// The next events report all that it is ready for.
     pub fn unmute(&self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, BOTH_WAYS)
+    }
+
+    /// A Unix socket reports room whenever the other side has read something. So this is for after each
+    /// [`Self::send`], and asks for that event only while the socket is full.
+    pub fn await_room(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let is_wanted = !self.writable;
+        if std::mem::replace(&mut self.hears_of_room, is_wanted) == is_wanted {
+            return Ok(());
+        }
+        let interest = if is_wanted { BOTH_WAYS } else { Interest::READABLE };
+        registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest)
     }
 
     pub fn start_tls(&mut self, tls: impl Into<rustls::Connection>) {
