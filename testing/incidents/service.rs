@@ -287,6 +287,9 @@ fn the_threads_of_a_write_may_use_the_kernels_reserve_while_there_is_a_client_on
             && (has("iou-wrk") || has("disk")))
     });
     assert!(!real_time_threads().contains("control"));
+    // With no class of its own it would have the real-time one at the disk too (U341).
+    let class = twinvol_rig::run(Command::new("ionice").arg(format!("--pid={}", daemon.id())));
+    assert!(class.stdout.starts_with("best-effort"), "{}", class.stdout);
     client.disconnect().unwrap();
     wait_until("they have given it up", || real_time_threads().is_empty());
 }

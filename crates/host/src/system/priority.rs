@@ -74,6 +74,24 @@ impl Drop for SteppedDown {
     }
 }
 
+/// Unless a thread has a class at the disk, the kernel derives one from its priority. A real-time thread's
+/// requests would then hold back all others, even those of the file system's journal. Threads inherit this.
+pub fn keep_ordinary_at_disk() {
+    const OF_THREAD: libc::c_long = 1;
+    const CLASS_SHIFT: u32 = 13;
+    const BEST_EFFORT: libc::c_long = 2;
+    // As the kernel works it out for an ordinary thread.
+    let level = (rustix::process::getpriority_process(None).unwrap_or(0) + 20) / 5;
+    let ordinary = BEST_EFFORT << CLASS_SHIFT | libc::c_long::from(level);
+    // SAFETY: neither call is given memory.
+    unsafe {
+        let class = libc::syscall(libc::SYS_ioprio_get, OF_THREAD, CALLER) >> CLASS_SHIFT;
+        if class == 0 {
+            libc::syscall(libc::SYS_ioprio_set, OF_THREAD, CALLER, ordinary);
+        }
+    }
+}
+
 pub(super) const CALLER: libc::pid_t = 0;
 
 pub(super) fn set(thread: libc::pid_t, is_real_time: bool) -> bool {
