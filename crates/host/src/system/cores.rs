@@ -5,9 +5,19 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 const INTERVAL: Duration = Duration::from_millis(10);
-/// Threads that poll count among those that run. So it takes more room to begin than to go on.
-const SPARE_TO_BEGIN: f32 = 4.0;
-const SPARE_TO_GO_ON: f32 = 1.0;
+
+/// How many must be spare. Threads that poll count among those that run, so it takes more to begin than to go on.
+#[derive(Clone, Copy)]
+pub struct Need {
+    to_begin: f32,
+    to_go_on: f32,
+}
+
+impl Need {
+    pub const SEVERAL: Need = Need { to_begin: 4.0, to_go_on: 1.0 };
+    /// No thread waits for a core.
+    pub const NO_QUEUE: Need = Need { to_begin: 0.5, to_go_on: -0.5 };
+}
 
 pub struct SpareCores {
     /// Reading it waits for no disk.
@@ -36,13 +46,13 @@ impl SpareCores {
     }
 
     /// Costs a system call now and then. False if the kernel does not say.
-    pub fn are_there(&mut self, now: Instant) -> bool {
+    pub fn are_there(&mut self, now: Instant, need: Need) -> bool {
         if now >= self.next_look {
             self.next_look = now + INTERVAL;
             self.running += (self.read().unwrap_or(self.cores) - self.running) / 4.0;
-            let needed = if self.are_there { SPARE_TO_GO_ON } else { SPARE_TO_BEGIN };
-            self.are_there = self.cores - self.running >= needed;
         }
+        let needed = if self.are_there { need.to_go_on } else { need.to_begin };
+        self.are_there = self.cores - self.running >= needed;
         self.are_there
     }
 
@@ -67,7 +77,7 @@ mod tests {
                 .unwrap();
             (0..20).fold(false, |_, _| {
                 now += INTERVAL;
-                cores.are_there(now)
+                cores.are_there(now, Need::SEVERAL)
             })
         };
         assert_eq!([6, 2, 6, 9, 6, 3].map(&mut after), [false, true, true, false, false, true]);
