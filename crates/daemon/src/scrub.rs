@@ -24,10 +24,10 @@ impl ScrubSaver {
         ScrubSaver { saves, due: INTERVAL }
     }
 
-    pub(super) fn note(&mut self, now: Duration, progress: Option<ScrubProgress>) {
+    pub(super) fn note(&mut self, now: Duration, progress: impl FnOnce() -> Option<ScrubProgress>) {
         if now >= self.due {
             self.due = now + INTERVAL;
-            progress.into_iter().for_each(|it| self.saves.send(it));
+            progress().into_iter().for_each(|it| self.saves.send(it));
         }
     }
 }

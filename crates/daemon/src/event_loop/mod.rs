@@ -7,6 +7,7 @@
 mod calls;
 mod data_disk;
 mod report;
+mod rest;
 mod stop;
 
 use std::io;
@@ -29,11 +30,14 @@ use twinvol_host::system::lifeline::Lifeline;
 use twinvol_host::system::memory;
 use twinvol_host::system::service::Supervisor;
 use twinvol_host::units;
-use twinvol_mirror::{Command, CommandId, Config, Effect, Event, Node, Notice, ScrubProgress};
+use twinvol_mirror::{
+    Command, CommandId, Config, Effect, Event, Node, Notice, ScrubProgress, State,
+};
 
 use self::calls::{Calls, FIRST_CALL};
 use self::data_disk::DataDisk;
 use self::report::Asker;
+use self::rest::{Memory, Rest};
 use self::stop::{Next, Stop};
 use super::clients::Clients;
 use super::filling::Filling;
@@ -105,8 +109,7 @@ pub(super) struct EventLoop {
     origin: Moment,
     next_tidy: Duration,
     next_link_look: Duration,
-    /// [`Node::work_asked`] at the last tidy. If it is the same at the next, the node is idle.
-    work_at_tidy: Option<u64>,
+    rest: Rest,
     resync_rate: ResyncRate,
     filling: Filling,
     calls: Calls,
@@ -166,7 +169,7 @@ impl EventLoop {
             origin: parts.origin,
             next_tidy: Duration::ZERO,
             next_link_look: Duration::ZERO,
-            work_at_tidy: None,
+            rest: Rest::default(),
             resync_rate: ResyncRate::default(),
             filling: Filling::default(),
             calls: Calls::new(calls),
@@ -224,7 +227,7 @@ impl EventLoop {
     }
 
     fn has_said_farewell(&self) -> bool {
-        let is_saved = self.node.is_at_rest() || self.node.state() == twinvol_mirror::State::Failed;
+        let is_saved = self.node.is_at_rest() || self.node.state() == State::Failed;
         self.clients.is_empty() && self.observers.log_is_idle() && self.memo.is_idle() && is_saved
     }
 
@@ -321,7 +324,7 @@ impl EventLoop {
         self.disk.submit(now);
         self.node.poll_memo(&mut self.effects);
         self.route_effects(now);
-        self.clients.send(now);
+        self.clients.send(now, self.poll.registry());
         let due = self.tend_disk(now);
         self.link.send_bulk();
         due.min(self.tend_disk(now))
@@ -442,28 +445,34 @@ impl EventLoop {
         if self.disk.gauge.meter.is_stuck() {
             DataDisk::probe(&mut self.node, self.stop.is_running());
         }
-        let status = self.node.settled_status();
-        self.supervisor.show(summary::state_name(status.state));
-        let resyncing = Progress::applies_to(&status);
-        self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
-        let is_apart = matches!(
-            status.state,
-            twinvol_mirror::State::Separated | twinvol_mirror::State::Joining
-        );
-        if !(resyncing || is_apart) || status.resync_limit_bytes_per_second == Some(0) {
+        let (state, used_bytes) = (self.node.settled_state(), self.node.used_bytes());
+        self.supervisor.show(summary::state_name(state));
+        let resyncing = self.sample_resync(now, state);
+        self.filling.sample(now, used_bytes);
+        self.tend_lifeline(used_bytes);
+        self.scrub.note(now, || self.node.status_without_history().scrub);
+        match self.rest.review(self.node.work_asked(), resyncing) {
+            Memory::GoesBack => {
+                self.disk.drive.give_back();
+                memory::give_back();
+            }
+            Memory::IsNeeded => memory::suit_store_of(used_bytes),
+            Memory::HasGoneBack => {}
+        }
+    }
+
+    /// Returns whether there is one.
+    fn sample_resync(&mut self, now: Duration, state: State) -> bool {
+        let status = (state != State::Connected).then(|| self.node.settled_status());
+        let remaining = status.as_ref().filter(|it| Progress::applies_to(it));
+        self.resync_rate.sample(now, remaining.map(|it| it.resync_remaining_blocks));
+        let is_apart = matches!(state, State::Separated | State::Joining);
+        let is_paused =
+            status.as_ref().is_some_and(|it| it.resync_limit_bytes_per_second == Some(0));
+        if !(remaining.is_some() || is_apart) || is_paused {
             self.resync_rate.excuse();
         }
-        self.filling.sample(now, status.used_bytes);
-        self.tend_lifeline(status.used_bytes);
-        self.scrub.note(now, status.scrub);
-        let work = self.node.work_asked();
-        // The first time, the start's buffers go back, whatever has been done since.
-        if self.work_at_tidy.replace(work).is_none_or(|before| before == work && !resyncing) {
-            self.disk.drive.give_back();
-            memory::give_back();
-        } else {
-            memory::suit_store_of(status.used_bytes);
-        }
+        remaining.is_some()
     }
 
     /// Only for a service, whose unit says what it may do. Nodes that are run by hand or by the

@@ -105,8 +105,8 @@ fn fill_pool() {
             populate(chunk * CHUNK_BYTES, CHUNK_BYTES, libc::MADV_POPULATE_WRITE);
         }
         // Code that has yet to run needs memory too.
-        for (start, end) in super::memory::mapped_files() {
-            populate(start, end - start, libc::MADV_POPULATE_READ);
+        for part in super::memory::mapped_files() {
+            populate(part.start, part.bytes, libc::MADV_POPULATE_READ);
         }
     });
 }

@@ -2,6 +2,7 @@
 
 pub use mimalloc::MiMalloc as Allocator;
 use mimalloc::sys::mi_option_arena_purge_min_size;
+use nix::libc;
 use rustix::thread::{CapabilitySet, CapabilitySets};
 
 /// A million blocks, whose map is too large for the 32 MiB of an idle node anyway. A smaller node would
@@ -11,7 +12,6 @@ const LARGE_STORE_BYTES: u64 = 4 << 30;
 /// The page cache may be waiting for this process, which must therefore never wait for the page
 /// cache: neither to reclaim memory, nor to read its own code again. Threads inherit it. It takes
 /// `CAP_SYS_RESOURCE` and a high limit on locked memory, and does nothing without them.
-#[allow(unsafe_code)]
 pub fn stay_out_of_writeback() {
     let _ = rustix::process::configure_io_flusher_behavior(true);
     // That capability also overrides quotas and limits, and is not needed again.
@@ -20,28 +20,53 @@ pub fn stay_out_of_writeback() {
         let none = CapabilitySets { effective: none, permitted: none, inheritable: none };
         let _ = rustix::thread::set_capabilities(None, none);
     }
-    // Not `mlockall`, which would also keep the allocator from giving memory back. Only what has
-    // been used is locked, or an idle node would be far larger.
-    for (start, end) in mapped_files() {
+    mapped_files().iter().for_each(Mapping::lock);
+}
+
+/// A node needs a third of the code that it has used only for its start. What it uses from now on is
+/// found in the page cache, and locked again.
+pub fn let_go_of_the_starts_code() {
+    mapped_files().iter().filter(|it| it.is_code).for_each(Mapping::let_go);
+}
+
+/// A part of the program, or of one of its libraries.
+pub(super) struct Mapping {
+    pub(super) start: usize,
+    pub(super) bytes: usize,
+    /// It may be run and not written, so it has nothing that its file lacks.
+    is_code: bool,
+}
+
+#[allow(unsafe_code)]
+impl Mapping {
+    /// Not `mlockall`, which would also keep the allocator from giving memory back. Only what has
+    /// been used is locked, or an idle node would be far larger.
+    fn lock(&self) {
+        let start = std::ptr::without_provenance(self.start);
         // SAFETY: locking changes no memory, and fails for a range that is not mapped.
-        let _ = unsafe {
-            nix::libc::mlock2(
-                std::ptr::without_provenance(start),
-                end - start,
-                nix::libc::MLOCK_ONFAULT,
-            )
-        };
+        let _ = unsafe { libc::mlock2(start, self.bytes, libc::MLOCK_ONFAULT) };
+    }
+
+    fn let_go(&self) {
+        let start = std::ptr::without_provenance_mut(self.start);
+        // SAFETY: code is never changed, so each page comes back as it was.
+        unsafe {
+            libc::munlock(start, self.bytes);
+            libc::madvise(start, self.bytes, libc::MADV_DONTNEED);
+        }
+        self.lock();
     }
 }
 
-/// Where each part of the program and its libraries starts and ends.
-pub(super) fn mapped_files() -> Vec<(usize, usize)> {
+pub(super) fn mapped_files() -> Vec<Mapping> {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let bounds = |line: &str| {
-        let (start, end) = line.split(' ').next()?.split_once('-')?;
-        usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+    let parse = |line: &str| {
+        let (bounds, rest) = line.split_once(' ')?;
+        let (start, end) = bounds.split_once('-')?;
+        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
+        Some(Mapping { start: start?, bytes: end? - start?, is_code: rest.starts_with("r-xp") })
     };
-    maps.lines().filter(|line| line.contains(" /")).filter_map(bounds).collect()
+    maps.lines().filter(|line| line.contains(" /")).filter_map(parse).collect()
 }
 
 /// For a node that has work. Huge pages would take a small one from 8 MiB to 38.
