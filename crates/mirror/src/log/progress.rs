@@ -8,6 +8,7 @@
 //!
 //! It is one note in the store: the whole state, followed by the [`Step`]s since.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -108,12 +109,16 @@ pub(crate) fn first_beyond<'a>(
     excused: impl Iterator<Item = &'a Doubt>,
 ) -> Option<GenerationId> {
     let key = |WriteNumber { generation, count }| (generation, count);
-    let excused: BTreeSet<_> = excused.map(|write| key(write.write_number)).collect();
+    // Each turn of a divergence asks this, and thousands of writes may be excused.
+    let most = excused.size_hint().1.map_or(u64::MAX, |it| it as u64);
+    let excused = LazyCell::new(|| BTreeSet::from_iter(excused.map(|it| key(it.write_number))));
     let runs = history.beyond(ours, theirs);
     let unexcused = runs.filter(|(id, counts)| {
         // What came before a forgotten generation is unknown, so its writes stand for that too.
         let hides_parents = history.get(*id).is_none() && *counts.start() == 1;
-        hides_parents || !counts.clone().all(|count| excused.contains(&(*id, count)))
+        hides_parents
+            || counts.end() - counts.start() >= most
+            || !counts.clone().all(|count| excused.contains(&(*id, count)))
     });
     unexcused.last().map(|(id, _)| id)
 }
