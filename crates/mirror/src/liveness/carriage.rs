@@ -143,6 +143,16 @@ impl Carriage {
         self.arrived_at > time
     }
 
+    /// At the last look.
+    pub(crate) fn has_delivered_all(&self) -> bool {
+        self.arrived_at == self.looked_at
+    }
+
+    /// It has lately shown some fault, however small.
+    pub(crate) fn is_in_doubt(&self, now: Duration) -> bool {
+        self.has_lost_lately(now) || self.has_gap() || self.is_full()
+    }
+
     pub(crate) fn is_lossy(&self, now: Duration) -> bool {
         now < self.losses[0]
     }

@@ -114,6 +114,8 @@ pub(crate) struct Turn {
     pub(crate) commit_time: Duration,
     pub(crate) received_bytes: u64,
     pub(crate) last_heard: Duration,
+    /// While a write waits, no sleep is meant to be longer.
+    pub(crate) between_pings: Duration,
     pub(crate) has_link: bool,
     pub(crate) is_mirroring: bool,
     /// The peer's clients may write again at any moment. Long waits then do not add up.
@@ -177,7 +179,8 @@ impl Impatience {
         let now = turn.now;
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
         // While a write waits it looks more often than this, unless it stands still itself.
-        let overslept = elapsed.saturating_sub(2 * periods.ping()) * u32::from(self.was_waiting);
+        let longest = turn.between_pings + periods.ping();
+        let overslept = elapsed.saturating_sub(longest) * u32::from(self.was_waiting);
         self.set_limits(turn, periods, overslept, carriage.round_trip());
         self.pace.note(now, turn.writes.bytes, turn.is_mirroring);
         self.settle(turn, periods, elapsed - overslept, carriage);
@@ -255,7 +258,8 @@ impl Impatience {
         let (debts, age) = (&mut self.debts, writes.waiting.map(|it| now.saturating_sub(it.since)));
         let age = age.unwrap_or(if writes.is_busy { Duration::MAX } else { Duration::ZERO });
 
-        let is_unheard = was_waiting && now > turn.last_heard + 3 * periods.ping();
+        let is_unheard =
+            was_waiting && now > turn.last_heard + turn.between_pings + 2 * periods.ping();
         // On a lossy link, the peer's answers may be what waits for TCP's timer.
         let is_stuck_inwards = is_unheard && (carriage.is_lossy(now) || carriage.has_gap());
         // The acknowledgements may be queued behind what comes in. What goes out does not help that in.
@@ -339,6 +343,11 @@ impl Impatience {
 
     pub(crate) fn link_is_behind(&self) -> bool {
         !self.debts.link_in_all.is_zero()
+    }
+
+    /// How long the link may be silent, as things are.
+    pub(crate) fn for_link(&self) -> Duration {
+        self.limits.link
     }
 
     /// How long the peer may stand still, as things are.

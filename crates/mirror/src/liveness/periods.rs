@@ -183,6 +183,12 @@ impl Periods {
         (self.patience / 8).clamp(Duration::from_millis(1), Duration::from_millis(4))
     }
 
+    /// The same on a link that shows no fault, for a write that `has_waited` so long at the last ping.
+    /// It stays a small part of what the link has `left` of the patience.
+    pub(crate) fn sound_ping(self, has_waited: Duration, left: Duration) -> Duration {
+        has_waited.max(2 * self.ping()).min(left.min(self.patience) / 20).max(self.ping())
+    }
+
     /// On a shared volume, it is that once the peer's clients have not written for this long.
     pub(crate) fn quiet(self) -> Duration {
         Duration::from_secs(2).max(self.link_timeout)

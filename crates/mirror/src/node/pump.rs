@@ -26,9 +26,8 @@ impl Node {
         if self.check_patience() {
             self.serve_clients();
         }
-        let heartbeat_is_due = self.take_heartbeat();
         self.note_standing();
-        self.send_to_peer(heartbeat_is_due);
+        self.send_to_peer();
         self.ping();
         self.follow_use();
         self.tend(LAST);
@@ -118,9 +117,9 @@ impl Node {
     }
 
     /// This turn's writes, then the pulse, and then the leases.
-    fn send_to_peer(&mut self, heartbeat_is_due: bool) {
+    fn send_to_peer(&mut self) {
         if self.phase.session().is_none() {
-            if heartbeat_is_due {
+            if self.take_heartbeat() {
                 self.parts.out.send(Lane::Control, Message::Heartbeat);
             }
             return;
@@ -133,6 +132,7 @@ impl Node {
         self.tend(BEFORE_FEED);
         self.path().send();
         self.tend(AFTER_FEED);
+        let heartbeat_is_due = self.take_heartbeat();
         self.in_session(|session, parts| {
             session.report(parts, heartbeat_is_due);
             if session.volumes_are_level() {

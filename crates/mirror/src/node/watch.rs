@@ -32,16 +32,17 @@ impl Node {
         }
     }
 
-    /// Whether one is due. In an idle pair it goes early if the peer has woken this node anyway, and a
-    /// node that woke by itself is a little sooner next time. So one comes to call, and the other to answer.
+    /// Whether one is due. It goes early if the peer has woken this node anyway, and no write can come to wait
+    /// behind it. So it follows a write, while both nodes' caches are warm. In an idle pair, a node that woke
+    /// by itself is a little sooner next time. So one comes to call, and the other to answer.
     pub(super) fn take_heartbeat(&mut self) -> bool {
         let (now, period) = (self.parts.out.now, self.periods().heartbeat());
         if !self.is_quiet() {
             self.memory.busy_at = now;
         }
         let (early, next) = match self.pair_is_idle() {
+            _ if self.timers.last_heard == now && self.is_between_writes() => (period / 2, period),
             false => (Duration::ZERO, period),
-            true if self.timers.last_heard == now => (period / 2, period),
             true => (Duration::ZERO, period - period / 32),
         };
         let is_due = now + early >= self.timers.next_heartbeat;
@@ -49,6 +50,16 @@ impl Node {
             self.timers.next_heartbeat = now + next;
         }
         is_due
+    }
+
+    fn is_between_writes(&self) -> bool {
+        let Parts { writes, reads, .. } = &self.parts;
+        // The news of the leader's commit may come ahead of its writes.
+        let expects_none = |it: &Session| it.on_peer().durable == it.on_peer().confirmed;
+        let is_at_rest = |it: &Session| {
+            it.volumes_are_level() && it.feeds_are_at_rest(writes) && expects_none(it)
+        };
+        self.phase.session().is_some_and(is_at_rest) && reads.is_idle()
     }
 
     /// Then nothing waits for the end of the lease that this node has granted.

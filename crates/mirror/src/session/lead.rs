@@ -96,9 +96,7 @@ impl Session {
     pub(super) fn change_lead(&mut self, parts: &mut Parts) {
         let claim = self.claim_to_lead(parts);
         let is_free = self.has_only_writes(parts) && !parts.writes.has_any_aside();
-        let is_idle = parts.writes.count_under_way() == 0
-            && self.outbound.as_ref().is_none_or(|feed| feed.is_at_rest())
-            && self.inbound.as_ref().is_none_or(|feed| feed.is_at_rest());
+        let is_idle = self.feeds_are_at_rest(&parts.writes);
         self.lead.stage = match self.lead.stage {
             Stage::Asking | Stage::Yielded => return,
             Stage::Asked if is_free && is_idle && parts.writes.oldest_queued().is_none() => {

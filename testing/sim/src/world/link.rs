@@ -114,6 +114,17 @@ impl World {
         self.setup.link_time_per_block = time;
     }
 
+    /// The same, and a message that is crossing starts again at that pace, where it would keep its old one.
+    pub fn widen_link(&mut self, time_per_block: Duration) {
+        assert!(time_per_block < self.setup.link_time_per_block);
+        self.set_link_time_per_block(time_per_block);
+        self.agenda.retain(|_, due| !matches!(due, Due::Arrival(_) | Due::Progress(_)));
+        for side in Side::BOTH {
+            self.link.towards[side].arrival_due = false;
+            self.expect_arrival(side);
+        }
+    }
+
     pub fn narrow_towards(&mut self, side: Side, time_per_block: Duration) {
         self.trace(format_args!(
             "the link towards {side} now takes {time_per_block:?} for a block"

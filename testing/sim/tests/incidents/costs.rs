@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::State;
+use twinvol_mirror::{Config, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 use twinvol_store::Tuning;
@@ -60,6 +60,30 @@ fn writes_that_arrive_together_share_a_sync() {
     let burst = Vec::from_iter((0..24).map(|block| pair.begin_write(A, block)));
     burst.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
     assert!(syncs(&pair, A) - before <= 4, "{} syncs", syncs(&pair, A) - before);
+}
+
+/// Each is a turn of a node, a message that arrives, or the end of a disk's operation.
+fn steps_in(pair: &mut Pair, time: Duration) -> usize {
+    let end = pair.now() + time;
+    std::iter::repeat_with(|| pair.step(end)).take_while(|&has_stepped| has_stepped).count()
+}
+
+/// U340. Or else a machine whose disk is slow would run out of processors too.
+#[test]
+fn a_write_that_waits_for_the_peers_disk_seldom_wakes_the_nodes() {
+    let (mut setup, shipped) = (Setup::new(1, Layout::dense(32)), Config::default());
+    (setup.config.patience, setup.config.peer_patience) = (shipped.patience, shipped.peer_patience);
+    let mut pair = Pair::level_with(setup);
+    pair.write(A, 0);
+    pair.run_for(millis(3000));
+    let when_idle = steps_in(&mut pair, millis(600));
+    pair.hang_disk(B, true);
+    let write = pair.begin_write(A, 1);
+    let steps = steps_in(&mut pair, millis(600));
+    assert!(steps < when_idle + 200, "{steps} steps, and {when_idle} when idle");
+    pair.hang_disk(B, false);
+    pair.wait_for(write).unwrap();
+    assert_eq!(pair.status(A).counters.separations_total, 0);
 }
 
 /// The link is so slow that nothing else counts. Its delays vary, so this takes the mean.

@@ -151,7 +151,7 @@ fn a_narrow_link_hardly_freezes_the_only_writer() {
             till.sell(1000);
         };
         is_hardly_frozen(&format!("{per_block} ms"), 2000, ail, |till| {
-            till.pair.set_link_time_per_block(Duration::from_micros(30))
+            till.pair.widen_link(Duration::from_micros(30))
         });
     }
 }

@@ -1,0 +1,20 @@
+# Changed tests of 0.4.0: two that failed when heartbeats moved
+
+Both are in the simulator, and had passed by the luck of their seeds.
+
+## A link that is wide again
+
+`long_waits::a_narrow_link_hardly_freezes_the_only_writer` gives a pair 2 s to be level once a link of 8 KB/s is sound again. Its limits, load and seeds are as they were.
+
+**It was wrong about when the fault ends.** The simulator fixed a message's crossing time when it began. So a hello of 22 KB that had just begun took its 2.7 s although the link was sound by then, and no
+node could have met the limit. That depended on the phase alone: with `TWINVOL_SIM_SHIFT` from 1 to 6 it failed twice at 8fc41983.
+
+The test now ends the fault with `widen_link`, which lets that message cross at the new pace too. No other test uses that.
+
+## A seller that wakes beside a rival
+
+`service::a_seller_that_wakes_in_a_cut_and_finds_its_address_taken_stops` woke A in the moment in which B had started, and wanted A stopped within 5 s.
+
+**It was wrong about who stops.** By the manual that is the one that has written less, and A has its held writes against B's first one or two. With the seeds 1 to 16, B stopped 14 times, and A twice, after 2 to 8 s.
+
+B now sells for 10 s first. The limit is the same, and there are eight seeds for one. A second test keeps the old moment, and wants one seller to be left, with no further start.

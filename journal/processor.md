@@ -1,0 +1,1 @@
+# The processor's share of a write
