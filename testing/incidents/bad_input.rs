@@ -164,9 +164,11 @@ fn a_second_daemon_on_one_directory_is_refused_and_disturbs_nothing() {
 #[test]
 fn init_over_existing_data_is_refused() {
     let (pair, record) = pair_with_sales();
-    pair.a.try_init().refused();
+    let other = twinvol_rig::Settings { size_bytes: 64 * MIB, ..pair.a.settings.clone() };
+    let other = twinvol_rig::Node::new(other);
+    other.try_init().refused();
     pair.a.stop();
-    assert_mentions(&pair.a.try_init().refused(), "already");
+    assert_mentions(&other.try_init().refused(), "already");
 
     // Even if the configuration has gone missing, the data is still someone's.
     let config = fs::read(pair.a.config_file()).unwrap();

@@ -9,7 +9,7 @@ use twinvol_host::directory::settings::check_name;
 
 use super::args::Node;
 use super::print_json;
-use super::setup::reload;
+use super::setup::{reload, say_if_changed};
 
 #[derive(Subcommand)]
 pub(super) enum OperatorCommand {
@@ -64,7 +64,8 @@ fn add(directory: &Directory, operator: Operator) -> Result<()> {
         operator.key != directory.key()?.public(),
         "that is this node's own key; an operator makes their own with `twinvol fleet keygen`"
     );
-    if !settings.operators.contains(&operator) {
+    let is_new = !settings.operators.contains(&operator);
+    if is_new {
         settings.operators.push(operator);
         check_operators(&settings.operators, &settings.trusted_keys)?;
         directory.set_operators(&settings.operators)?;
@@ -72,7 +73,7 @@ fn add(directory: &Directory, operator: Operator) -> Result<()> {
     if settings.admin.is_none() {
         eprintln!("The admin API is off: turn it on with `twinvol set DIR admin=HOST:PORT`.");
     }
-    reload(directory)
+    reload(directory).map(|()| say_if_changed(is_new))
 }
 
 fn revoke(directory: &Directory, name: &str) -> Result<()> {

@@ -60,8 +60,32 @@ pub(super) fn init(args: Init) -> Result<()> {
         machine_resync_per_second: None,
         disk_engine: None,
     };
-    say!("{}", create(&args.directory.directory(), &settings)?);
+    let directory = args.directory.directory();
+    let is_new = !directory.has_settings();
+    let key = if is_new { create(&directory, &settings)? } else { find(&directory, &settings)? };
+    say!("{key}");
+    say_if_changed(is_new);
     Ok(())
+}
+
+/// The key of the node that is there, if it has all that `init` was given.
+fn find(directory: &Directory, wanted: &Settings) -> Result<PublicKey> {
+    service::owner::take(directory.path())?;
+    let (found, mut wanted) = (directory.settings()?.values()?, wanted.values()?);
+    wanted.retain(|key, value| key != "trusted_keys" && found.get(key) != Some(value));
+    ensure!(
+        wanted.is_empty(),
+        "{} already holds a node, which is left as it is, and has another {}; use `twinvol set`, or \
+         choose another directory",
+        directory.path().display(),
+        Vec::from_iter(wanted.into_keys()).join(", ")
+    );
+    Ok(directory.key()?.public())
+}
+
+/// For tools that apply a configuration again and again.
+pub(super) fn say_if_changed(is_changed: bool) {
+    eprintln!("{}", if is_changed { "Changed." } else { "Nothing was changed." });
 }
 
 /// In the settings, a relative path would count from the node's directory.
@@ -162,13 +186,15 @@ pub(super) fn trust(directory: &Directory, key: PublicKey) -> Result<()> {
         own.iter().flatten().all(|own| own.public() != key),
         "that is this node's own key; give it the key that the other node printed"
     );
-    if !trusted.contains(&key) {
+    let is_new = !trusted.contains(&key);
+    let was_inviting = directory.invitation().is_some();
+    if is_new {
         trusted.push(key);
         check_operators(&directory.settings()?.operators, &trusted)?;
         directory.set_trusted_keys(&trusted)?;
     }
     directory.withdraw_invitation()?;
-    reload(directory)
+    reload(directory).map(|()| say_if_changed(is_new || was_inviting))
 }
 
 pub(super) fn untrust(directory: &Directory, key: PublicKey) -> Result<()> {
