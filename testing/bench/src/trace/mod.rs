@@ -19,6 +19,8 @@ use crate::report::Sheet;
 const FLUSH: Duration = Duration::from_millis(1300);
 /// Of the writes in order of their latency, in thousandths.
 const GROUPS: [(&str, Range<usize>); 2] = [("typical", 450..550), ("slowest 1%", 990..1000)];
+/// Of each group. A write that waited for seconds has a long trace.
+const MOST_EXPLAINED: usize = 2000;
 /// What a disk was given so long before a write may still be in its way.
 const BACKLOG: Time = 1_000_000;
 /// The record rounds its times to microseconds.
@@ -69,7 +71,8 @@ impl Traces {
     fn report_writes(&self, writes: &[Timed], row: &str, sheet: &mut Sheet) {
         let nodes = self.0.each_ref().map(|it| &it.1);
         let (mut sums, mut disks, mut count) = (path::Times::default(), [0.0; 2], 0.0);
-        for timed in writes {
+        let sample = writes.iter().step_by(writes.len().div_ceil(MOST_EXPLAINED).max(1));
+        for timed in sample.clone() {
             let [due, sent, ended] = [timed.due, timed.sent, timed.ended].map(time_of);
             let Some(write) = nodes[0].write(timed.block, sent - ROUNDING..ended) else { continue };
             let times = path::explain(nodes, write, [due, sent, ended]);
@@ -89,7 +92,7 @@ impl Traces {
             }
             sheet.put(row, Lower("disk MB/s meanwhile"), (disks[0] / count).round());
             sheet.put(row, Lower("peer's MB/s"), (disks[1] / count).round());
-            sheet.put(row, Higher("% traced"), (100.0 * count / writes.len() as f64).round());
+            sheet.put(row, Higher("% traced"), (100.0 * count / sample.len() as f64).round());
         }
     }
 }
