@@ -10,7 +10,9 @@ use anyhow::{Context, Result};
 use twinvol_rig::{Node, Pair, Side};
 
 use super::{Through, Traffic, seconds};
-use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter};
+use crate::load::{
+    Action, DATABASE_BLOCKS, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter,
+};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
@@ -170,7 +172,11 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     sheet.key(IDLE_RSS, mib(new.pair.a.usage().rss_bytes));
     sheet.key(IDLE_DISK, mib(disk_usage(&new.pair.a.settings.dir)?));
     drop(new);
-    let data_bytes = bytes_of(lasts.as_secs() * u64::from(args.rate));
+    let mut data_bytes = bytes_of(lasts.as_secs() * u64::from(args.rate));
+    if subject.volume.fresh && matches!(args.traffic, Traffic::Database) {
+        // A volume, a replica, a base and the log.
+        data_bytes = data_bytes.min(bytes_of(4 * DATABASE_BLOCKS));
+    }
     let depot = lived_in::level(subject, VOLUME_BYTES, data_bytes)?;
     let (writer, peer) = (depot.pair.node(side), depot.pair.node(side.other()));
 
