@@ -1,6 +1,103 @@
 # Where the time goes
 
-## Questions for other machines
+The main job is a durable write at 15,000 a second, through a split of 20 minutes and what follows it. Until now its figures came from phases of four seconds, and
+their causes from reading the code. These runs are long, and each cause is measured. Each figure is one run, unless it says otherwise.
 
-1. Does the main job work at full size, with 18 million real blocks on one side and on both, and where does its time go? One machine of 8 cores for each case.
-2. Which of its figures change when each node has its own kernel and disk, with a network between? Two machines of 8 cores, with the floor there too.
+Two questions were written down before any machine was borrowed:
+
+1. Does the main job work at full size, with 18 million real blocks on one side and on both, and where does its time go?
+2. Which of its figures change when each node has its own kernel and disk, with a network between?
+
+## The instrument
+
+With `$TWINVOL_TRACE`, the event loop records each level of the write path as it changes: commits, places in the feed, saves, turns and bytes.
+`twinvol-bench --trace` joins both nodes' records with the load's, and walks back from each reply along whatever came last.
+[The benchmark's page](../docs/benchmark.md#where-a-writes-time-goes) explains the stages. They add up to the latency.
+
+- **Histograms for each stage were the other choice.** They cannot say what the slowest 1% waited for, and would count both of two commits that run side by side.
+- **The core only answers questions** (`Node::levels`), so it has no clock and no new state but one place in the feed.
+- **A wrong first try:** every unbroken run of long turns counted as computing. On a busy loop that swallowed whole waits for the disk. It is now one turn, or two, and still an upper bound.
+
+Below, "typical" is the mean of the writes between the 45th and 55th percentiles. "Disk" is commits and saves on either node, with the waits for earlier ones.
+
+## The table, before this round's speed work
+
+This is af44410a, whose write path is 8fc41983's. Each run had a virtual machine with 8 cores of an AMD EPYC and 32 GiB, whose host took the stated share of its time.
+No machine here has the 74 GB that one side's split needs. So both stores were on [a file system in memory](../experiments/thin) that keeps a block of the load in 12 bytes.
+It has no flush, and so shows the product's own limits, and not a disk's. The crashes are SIGKILL.
+
+    twinvol-bench --binary twinvol-on-thin --plain-blocks --trace full --real 18000000 --cases resync --paced
+    twinvol-bench --binary twinvol-on-thin --plain-blocks --trace full --real 18000000 --cases diverged
+
+| Phase; the host's share | Took, s | Limit, s | Half; 90%; all, s | p50; p99, ms | The typical write, ms | The slowest 1%, ms |
+|---|---|---|---|---|---|---|
+| Split on both sides, flat out; 5% | 256 | 142 | Both: 119 to 122; ; 261 to 262 | 7.4; 15 | queue 3.0, computing 2.5, client 1.3, disk 0.6 | 27: **queue 21**, computing 3, disk 2 |
+| Its fetch, with a crash of both; 5% | **285** | 93 | a: 190; 258; 280. b: 168; 269; 285 | 9.8; 28 | link 3.6, computing 3.6, disk 2.0, client 0.6 | 33: **link 21**, computing 6, disk 5, client 1 |
+
+The split's latencies are of its second half, with 512 writes in flight. In the fetch only a has a client.
+
+| Up to the 90% | Loop computing | Disk busy | Committing | Saving the memo | Written; read; sent, MB/s |
+|---|---|---|---|---|---|
+| Split on both sides | 94% | 98% | 84% | 30% | 557; 226; 0 |
+| Fetch, a | 91% | 99% | 77% | 50% | 462; 332; 302 |
+| Fetch, b | 77% | 99% | 51% | 26% | 453; 361; 263 |
+
+These run side by side, so they do not add up. The loop waits for the rest of its time. "Disk busy" only means that some operation was under way.
+
+**The limits.** fio on these machines' real disks reads 1.47 GB/s and writes 1.99 GB/s in sequence, and makes one durable write in 0.145 ms. A resync must read 73.7 GB beside the clients' 61 MB/s,
+which takes 52 s. In a fetch each disk must also write as much, beside the same load, which takes 93 s. The limit of a split that is written flat out is the floor's rate there with one node in memory,
+126,600 writes/s. A write's limit is two durable writes in series, 0.3 ms. The floor itself, on one real disk there, had 2.5 ms at 15,000/s, and a p99 of 5.1.
+
+**Why the last were last.** No phase has a long tail: the last tenth of the blocks takes 6 to 8% of the time, and both nodes end within 2%. The machines are busy, and what is busy is each node's one event loop.
+The slowest writes wait for others: in the split for the sweep, and in the fetch behind the fetch's own bytes, in the one TCP stream that both share.
+
+## The largest runs on a real disk
+
+The same machines have 24 GB of disk. Node a was on that, b on 16 GB of tmpfs, and the data was incompressible: `full --paced`, with `--blocks` and `--real` as below. Every block read back right.
+
+| Phase | Took, s | Limit, s | Half; 90%; all, s | p50; p99, ms | The typical write, ms | The slowest 1%, ms |
+|---|---|---|---|---|---|---|
+| Split of 2.7 million | 180 | | | 3.7; 34 | disk 2.6, computing 0.6, client 0.5 | 49: disk 27, computing 12, client 10 |
+| Its resync | **191** | 8 | 148; 186; 191 | 5.2; 211 | disk 3.0, computing 1.5, client 0.6, link 0.2 | 278: **room in b's log 106**, leaving b 76, queue 67 |
+| Split of 1.3 million a side, after a crash | 47 | | | 17; 4,574 | disk 10, computing 5, client 2 | 4,622: **backlog** behind a queue of 281 |
+| Its fetch | **104** | 7 | a: 50; 76; 84. b: 64; 98; 104 | 29; 4,313 | computing 15, disk 7, link 5, client 2 | 4,374: backlog behind a queue of 215 |
+
+The queue is the wait for room in the log. A node admits 2,048 writes, so a queue of 250 ms is a ration of 8,000 a second, and the rest pile up in the client.
+In the resync, b had no disk to wait for and its loop was 37% busy, but it rationed the feed. Node a left it as too slow ten times, and each time nothing was fetched for 10 s.
+Each store here was filling most of a small disk, which caps the log. The same resync of 500,000 blocks into 3 GB did not show it.
+
+## Two machines
+
+[two-machines](../experiments/two-machines) ran twice, on two pairs of such machines, with a fresh volume on each one's own disk and 15,000 even writes/s.
+Their network is a tunnel in user space: round trips of 2.4 and 2.2 ms, and 138 and 210 MB/s. Their hosts took 4 to 21% of the time on average, and up to half for minutes.
+The second pair was tried for that reason, and was no better. So these figures show what a bad day does, and are no measure of two real servers.
+
+| | Both nodes on the first machine | First pair | Second pair |
+|---|---|---|---|
+| One write in flight, p50, ms | 1.5 | 4.1 | 10.5 |
+| the floor's | 0.54 | 2.3 | 3.2 |
+| 15,000/s, p50; p99, ms | 4.2; 13 | 13.5; 1,115 | 60; 2,879 |
+| the floor's | 2.5; 5.1 | 4.3; 59 | 24; 2,538 |
+| 128 in flight, writes/s | 29,600 | 14,500 | 12,500 |
+| the floor's | 83,900 | 44,700 | 15,900 |
+| A database, p50; p99, ms | | 384; 5,385 | falls behind by 24 s |
+| Separated for 100 s, p50; p99, ms | | 1,276; 10,662 | 3.4; 16 |
+| Its resync, s | | 386 | 88 |
+| its limit, from what the link has to spare | | 77 | 40 |
+| its p50; p99, ms | | falls behind by 140 s | 26; 1,346 |
+| The fetch after 50 s on both sides, s | | 159 | 128 |
+| its latency | | falls behind by 66 s | falls behind by 27 s |
+
+The floor ran minutes after twinvol, and the hosts' load changed meanwhile. No pair split by itself, and no block was wrong. What changes with two machines:
+
+- **A lone write pays one round trip more,** as the floor's does, on the first pair. On the second it paid four, which was not traced.
+- **A database's 145 MB/s does not fit a link of this width.** That is the network's limit.
+- **With slow wake-ups the sweep, and not the disk or the link, rations the clients.** On the first pair that happened even while separated: 10,000 writes/s, with the disk at 190 MB/s, where fio does 70,000 random writes a second.
+  The resync then takes every write for late, and stays at 3 MiB/s until the load ends.
+
+## What did not work
+
+- **`full --power --compact` is too slow for the full size.** Its disk is ext4 on a loop device on FUSE, which serves one request at a time. Once the sweep began it took 4,000 to 8,000 writes/s, and was stopped at 3 million blocks.
+  It also could not run its second case, since the daemons were started in the first one's mount namespace. That is fixed.
+- **zram** would have held compressible blocks on a real block device, but these machines do not allow one to be made.
+- **Reading back in the load's order** loads a page of the map for each block, and did 40,000 a second. It now goes in the order of the blocks.
