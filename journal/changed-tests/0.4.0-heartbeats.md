@@ -18,3 +18,9 @@ The test now ends the fault with `widen_link`, which lets that message cross at 
 **It was wrong about who stops.** By the manual that is the one that has written less, and A has its held writes against B's first one or two. With the seeds 1 to 16, B stopped 14 times, and A twice, after 2 to 8 s.
 
 B now sells for 10 s first. The limit is the same, and there are eight seeds for one. A second test keeps the old moment, and wants one seller to be left, with no further start.
+
+## Checked by somebody else
+
+- The wide link is as strict. Without the change to the heartbeats, the old test failed with the shifts 2 and 3.
+- The first seller's test is as strict. The second had no limit on the time with two sellers, but for its 100 s. It now allows 10 s, and that seller must stay.
+  That is still more than the old 5 s, which only one lucky seed had met. The manual promises no time.
