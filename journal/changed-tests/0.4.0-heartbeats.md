@@ -9,7 +9,7 @@ Both are in the simulator, and had passed by the luck of their seeds.
 **It was wrong about when the fault ends.** The simulator fixed a message's crossing time when it began. So a hello of 22 KB that had just begun took its 2.7 s although the link was sound by then, and no
 node could have met the limit. That depended on the phase alone: with `TWINVOL_SIM_SHIFT` from 1 to 6 it failed twice at 8fc41983.
 
-The test now ends the fault with `widen_link`, which lets that message cross at the new pace too. No other test uses that.
+The test now ends the fault with `widen_link`, which lets that message cross at the new pace too. No other test uses that. An independent check found it as strict, and saw the old one fail without the change.
 
 ## A seller that wakes beside a rival
 

@@ -8,8 +8,9 @@
 //! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
 //! ```
 //!
-//! A frame of one lane is sent only while all more urgent lanes are empty. So a message can
-//! overtake those of later lanes, and never one of its own or an earlier lane.
+//! A frame of one lane is sent only while all more urgent lanes are empty, and resync is also the last
+//! to be handed on. So a message can overtake those of later lanes, and never one of its own or an
+//! earlier lane.
 
 use std::collections::VecDeque;
 
@@ -179,6 +180,8 @@ pub struct Inbox {
     /// The last message that took several frames. The next is given as much room at once.
     long_message_bytes: usize,
     received: VecDeque<Received>,
+    /// These come after all of those.
+    bulk: VecDeque<Received>,
 }
 
 impl Inbox {
@@ -208,7 +211,9 @@ impl Inbox {
                     if message.len() > MAX_FRAME_BYTES {
                         self.long_message_bytes = message.len().min(MOST_FORESEEN_BYTES);
                     }
-                    self.received.push_back(Received::Message(std::mem::take(message).into()));
+                    let is_bulk = self.header[0] == LAST | Lane::Bulk as u8;
+                    let queue = if is_bulk { &mut self.bulk } else { &mut self.received };
+                    queue.push_back(Received::Message(std::mem::take(message).into()));
                 }
             }
         }
@@ -222,11 +227,16 @@ impl Inbox {
     }
 
     pub fn pop(&mut self) -> Option<Received> {
+        self.pop_urgent().or_else(|| self.bulk.pop_front())
+    }
+
+    /// Leaves the resync's messages.
+    pub(super) fn pop_urgent(&mut self) -> Option<Received> {
         self.received.pop_front()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.received.is_empty()
+        self.received.is_empty() && self.bulk.is_empty()
     }
 
     /// Returns whether the frame is more than a signal.

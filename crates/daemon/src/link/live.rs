@@ -153,6 +153,7 @@ impl Live {
         let takes_frames = has_room(self.path_in_use())
             && self.several.as_ref().is_none_or(|several| several.paths.wants_more());
         let has_work = self.failure.is_some()
+            || self.loan.as_ref().is_some_and(Loan::has_more)
             || self.connections.iter().flatten().any(Connection::has_work)
             || (takes_frames && !self.outbox.is_empty());
         match &self.several {
