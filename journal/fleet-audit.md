@@ -22,3 +22,8 @@ A case whose end no log shows is *unexplained*, and not closed. So a mistake in 
 The first audit took 9.5 s, and the next 4.4 s. The 32-core machine had a load of over 100, so these are upper bounds. A real network was not tried.
 
 Each audit verifies the whole archive again, so its time grows with the logs. At that rate a minute is reached after about three years of 40 cuts a day at every depot.
+
+## What an independent test found
+
+Three wrong answers, before any release had it. A second loss of one memo was merged into the first, since equal sentences counted as one step. A copy that was released
+without being settled counted as closed. And an acceptance went by the finding's words, so it also hid a later one. Each now has a step or words of its own.

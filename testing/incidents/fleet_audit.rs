@@ -158,6 +158,34 @@ fn a_loss_is_open_until_it_is_accepted() {
 }
 
 #[test]
+fn a_copy_that_was_released_unsettled_is_not_closed() {
+    let office = Office::new();
+    let york = office.enlist("york");
+    sudo(&york.b, "bob", "release", &[&split_and_resolve(&york)]);
+    assert_eq!(cases(&office.audit(&["--all"])), ["york divergence unexplained"]);
+}
+
+#[test]
+fn a_second_loss_of_one_memo_has_steps_of_its_own() {
+    let office = Office::new();
+    let york = office.enlist("york");
+    Record::written(&york.a, 0..10);
+    for _ in 0..2 {
+        york.nodes().iter().for_each(|node| node.stop());
+        fs::write(york.a.settings.dir.join("memo"), [0xff; 1 << 16]).unwrap();
+        york.a.start();
+        assert_critical(&york.a, "MEMO_LOST");
+        sudo(&york.a, "alice", "accept", &[]);
+        york.b.start();
+        york.wait_for("connected");
+    }
+    let audit = office.audit(&["--all"]);
+    let mut all = audit["cases"].as_array().unwrap().iter();
+    let case = all.find(|it| it["kind"] == "memo_lost").unwrap();
+    assert_eq!((case["steps"].as_array().unwrap().len(), &case["standing"]), (4, &"closed".into()));
+}
+
+#[test]
 fn a_decision_that_root_has_taken_out_of_one_log_is_missed_there() {
     let office = Office::new();
     let york = office.enlist("york");

@@ -32,6 +32,8 @@ pub struct Archive {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Acceptance {
     pub(super) id: String,
+    /// How many the case had. One more opens it again.
+    pub(super) steps: usize,
     pub(super) time: String,
     pub(super) by: String,
     pub(super) reason: String,
@@ -67,6 +69,16 @@ impl Archive {
         let mut logs = Vec::from_iter(logs.filter(|(_, log)| log.exists()));
         logs.sort();
         Ok(logs)
+    }
+
+    pub(super) fn bytes_of(&self, pair: &str) -> Result<u64> {
+        let mut bytes = 0;
+        for node in self.nodes(pair)? {
+            for (_, log) in self.logs(pair, &node)? {
+                bytes += log.metadata()?.len();
+            }
+        }
+        Ok(bytes)
     }
 
     fn log(&self, pair: &str, node: &str, number: u64) -> PathBuf {
@@ -147,11 +159,12 @@ impl Archive {
         &self,
         pair: &str,
         id: &str,
+        steps: usize,
         by: &str,
         reason: &str,
     ) -> Result<Acceptance> {
         let time = units::moment(units::unix_millis());
-        let it = Acceptance { id: id.into(), time, by: by.into(), reason: reason.into() };
+        let it = Acceptance { id: id.into(), steps, time, by: by.into(), reason: reason.into() };
         let path = self.path.join(pair).join(ACCEPTED);
         let appended = text::append(&path, &(serde_json::to_string(&it)? + "\n"));
         appended.with_context(|| format!("cannot write {}", path.display()))?;

@@ -63,11 +63,16 @@ impl Case {
         case
     }
 
-    /// Both nodes log most steps, and each is shown once.
+    /// Unless it has that step already.
     pub(super) fn add(&mut self, time: Option<&str>, text: &str) {
+        self.add_nth(time, text, 1);
+    }
+
+    /// Unless it has that step so many times already.
+    pub(super) fn add_nth(&mut self, time: Option<&str>, text: &str, nth: usize) {
         let safe = |text: &str| text.replace(char::is_control, "?");
         let step = Step { time: time.map(safe), text: safe(text) };
-        if self.steps.iter().all(|it| it.text != step.text) {
+        if self.steps.iter().filter(|it| it.text == step.text).count() < nth {
             self.steps.push(step);
             self.steps.sort_by_key(|it| (it.time.is_none(), it.time.clone()));
         }

@@ -1,8 +1,8 @@
 //! A pair's divergences and losses. The logs say what happened, and the nodes what is still open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use twinvol_host::units::{blocks, moment};
+use twinvol_host::units::{blocks, date, moment};
 use twinvol_mirror::{Act, Asker, Means, State};
 
 use super::case::{Case, Kind, Standing};
@@ -13,11 +13,19 @@ use crate::report::Report;
 use crate::report::access::{lost_writes, unheard_writes};
 use crate::report::health::MEMO_LOST;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Begins,
+    /// A copy is gone, whether or not anybody has dealt with its sales.
+    Destroys,
+    Ends,
+}
+
 /// What an entry does to the matter with its `id`.
 struct Bearing {
     kind: Kind,
     id: String,
-    ends: bool,
+    effect: Effect,
     by: Option<Asker>,
 }
 
@@ -30,8 +38,8 @@ fn of_loss(kind: Kind, writer: &str, since: Option<u64>) -> String {
 }
 
 fn bearings(node: &str, event: &Event) -> Vec<Bearing> {
-    let begins = |kind, id| Bearing { kind, id, ends: false, by: None };
-    let ends = |kind, id, by| Bearing { kind, id, ends: true, by };
+    let begins = |kind, id| Bearing { kind, id, effect: Effect::Begins, by: None };
+    let ends = |kind, id, by| Bearing { kind, id, effect: Effect::Ends, by };
     let own = || format!("{} on {node} at {}", event.name, event.time);
     let memo = || format!("memo of {node}");
     let Some(act) = event.act() else { return Vec::new() };
@@ -55,9 +63,10 @@ fn bearings(node: &str, event: &Event) -> Vec<Bearing> {
         Act::Copy { copy, .. } | Act::Import { copy: Some(copy), .. } => {
             begins(Kind::Copy, of_copy(&copy))
         }
-        Act::Settle { copy, asker, .. }
-        | Act::Release { copy, asker, .. }
-        | Act::OldRelease { copy, asker, .. } => ends(Kind::Copy, of_copy(&copy), asker),
+        Act::Settle { copy, asker, .. } => ends(Kind::Copy, of_copy(&copy), asker),
+        Act::Release { copy, .. } | Act::OldRelease { copy, .. } => {
+            Bearing { effect: Effect::Destroys, ..begins(Kind::Copy, of_copy(&copy)) }
+        }
         Act::Loss { node, since_unix_seconds: since, .. } => {
             begins(Kind::Loss, of_loss(Kind::Loss, &node, since))
         }
@@ -98,6 +107,31 @@ impl Matters<'_> {
         let case = self.cases.entry(id).or_insert(new);
         case.kind = case.kind.min(kind);
         case
+    }
+
+    /// All the entries of one matter, each with its node.
+    fn read(&mut self, mut entries: Vec<(&str, &Event, Bearing)>) {
+        // Snapshots and writes in flight are promoted or released too, and are no matter by themselves.
+        if entries.iter().all(|(.., it)| it.kind == Kind::Copy && it.effect != Effect::Begins) {
+            return;
+        }
+        entries.sort_by_key(|(_, event, _)| &event.time);
+        let (mut repeats, mut begun, mut ended) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for (node, event, Bearing { kind, id, effect, by }) in entries {
+            let (case, text) = (self.get(kind, id), words::sentence(event));
+            // Both nodes log most steps. What one node logs twice has happened twice.
+            let nth = *repeats.entry((node, text.clone())).and_modify(|it| *it += 1).or_insert(1);
+            case.add_nth(Some(&event.time), &text, nth);
+            *begun.entry(node).or_insert(0) += usize::from(effect == Effect::Begins);
+            *ended.entry(node).or_insert(0) += usize::from(effect == Effect::Ends);
+            case.settled_by = by.map(|it| it.to_string()).or(case.settled_by.take());
+            // Several entries announce one copy, but each loss has its own.
+            let is_copy = matches!(case.kind, Kind::Copy | Kind::Divergence);
+            let needed = if is_copy { 1 } else { begun.values().copied().fold(1, usize::max) };
+            let has_ended = ended.values().any(|&it| it >= needed);
+            case.standing = if has_ended { Standing::Closed } else { Standing::Unexplained };
+        }
     }
 
     /// `what` stands in for the logs, if they lack it.
@@ -142,23 +176,14 @@ impl Matters<'_> {
 /// `logs` has each node's name and events.
 pub(super) fn cases(pair: &Pair, logs: &[(String, Vec<Event>)]) -> Vec<Case> {
     let mut matters = Matters { pair: &pair.pair, cases: BTreeMap::new() };
-    let all = || {
-        let events = logs.iter().flat_map(|(node, log)| log.iter().map(move |it| (node, it)));
-        events.flat_map(|(node, it)| bearings(node, it).into_iter().map(move |to| (it, to)))
-    };
-    // Snapshots and writes in flight are promoted or released too, and are no matter by themselves.
-    let copies = BTreeSet::from_iter(all().filter(|(_, it)| !it.ends).map(|(_, it)| it.id));
-    let mut all =
-        Vec::from_iter(all().filter(|(_, it)| it.kind != Kind::Copy || copies.contains(&it.id)));
-    all.sort_by_key(|(event, _)| &event.time);
-    for (event, Bearing { kind, id, ends, by }) in all {
-        let case = matters.get(kind, id);
-        case.add(Some(&event.time), &words::sentence(event));
-        if ends {
-            case.standing = Standing::Closed;
-            case.settled_by = case.settled_by.take().or(by.map(|it| it.to_string()));
+    let mut by_id = BTreeMap::<String, Vec<_>>::new();
+    for (node, event) in logs.iter().flat_map(|(node, log)| log.iter().map(move |it| (&**node, it)))
+    {
+        for bearing in bearings(node, event) {
+            by_id.entry(bearing.id.clone()).or_default().push((node, event, bearing));
         }
     }
+    by_id.into_values().for_each(|entries| matters.read(entries));
     let reports = Vec::from_iter(pair.answering().map(|(_, report)| report));
     reports.iter().for_each(|report| matters.hear(report));
     if reports.iter().any(|it| it.status.state == State::Diverged) || are_diverging(&reports) {
@@ -170,7 +195,8 @@ pub(super) fn cases(pair: &Pair, logs: &[(String, Vec<Event>)]) -> Vec<Case> {
         if reports.len() < 2 {
             case.standing = Standing::Open;
         }
-        case.add(None, "no log shows that anybody has dealt with this");
+        case.settled_by = None;
+        case.add(None, "no log shows that anybody has settled this");
     }
     matters.cases.into_values().collect()
 }
@@ -180,7 +206,9 @@ pub(super) fn shared_decision(event: &Event) -> Option<String> {
     Some(match event.act()? {
         Act::Resolve { decision: Some(it), .. } => format!("resolve {it}"),
         Act::Release { copy, .. } => format!("release of copy {copy}"),
-        Act::Loss { node, .. } => format!("loss of {node}'s writes"),
+        Act::Loss { node, since_unix_seconds: since, .. } => {
+            format!("loss of {node}'s writes since {}", date(since.unwrap_or(0)))
+        }
         _ => return None,
     })
 }

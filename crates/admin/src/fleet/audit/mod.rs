@@ -60,7 +60,9 @@ impl FleetAudit {
         }
         let is_gone = |name: &String| is_whole && pairs.iter().all(|it| it.pair != *name);
         for name in archive.pairs()?.into_iter().filter(is_gone) {
-            let text = "the archive has this pair, and the inventory does not";
+            let bytes = archive.bytes_of(&name)?;
+            let text =
+                &format!("the inventory lacks this pair, whose archived logs have {bytes} bytes");
             let mut gone = [Case::found(&name, Kind::Missing, Standing::Unexplained, text)];
             close_accepted(&name, &mut gone, archive)?;
             audit.cases.extend(gone);
@@ -84,7 +86,7 @@ impl FleetAudit {
     /// Closes the unexplained cases, for later audits too.
     pub fn accept(&mut self, archive: &Archive, by: &str, reason: &str) -> Result<()> {
         for case in self.cases.iter_mut().filter(|it| it.standing == Standing::Unexplained) {
-            case.close_by(&archive.accept(&case.pair, &case.id, by, reason)?);
+            case.close_by(&archive.accept(&case.pair, &case.id, case.steps.len(), by, reason)?);
         }
         self.sort();
         Ok(())
@@ -186,7 +188,9 @@ fn examine(
 fn close_accepted(pair: &str, cases: &mut [Case], archive: &Archive) -> Result<()> {
     let accepted = archive.accepted(pair)?;
     for case in cases.iter_mut().filter(|it| it.standing == Standing::Unexplained) {
-        if let Some(acceptance) = accepted.iter().find(|it| it.id == case.id) {
+        if let Some(acceptance) =
+            accepted.iter().find(|it| it.id == case.id && it.steps >= case.steps.len())
+        {
             case.close_by(acceptance);
         }
     }
