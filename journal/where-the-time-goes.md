@@ -31,25 +31,36 @@ It has no flush, and so shows the product's own limits, and not a disk's. The cr
 
 | Phase; the host's share | Took, s | Limit, s | Half; 90%; all, s | p50; p99, ms | The typical write, ms | The slowest 1%, ms |
 |---|---|---|---|---|---|---|
-| Split on both sides, flat out; 5% | 256 | 142 | Both: 119 to 122; ; 261 to 262 | 7.4; 15 | queue 3.0, computing 2.5, client 1.3, disk 0.6 | 27: **queue 21**, computing 3, disk 2 |
+| Split on one side, at 15,000/s; 14% | 1,201 | 1,200 | | 1.7; 823 | computing 0.9, disk 0.4, client 0.4 | 1,844: **backlog** behind a queue of 264 |
+| Its resync, with a crash of the target; 6% | **295** | 52 | 153; 264; 295 | 10.3; 33 | computing 4.9, disk 2.5, link 2.2, client 0.7 | 37: **link 18**, computing 9, disk 8, client 1 |
+| Split on both sides, flat out; 5% | 256 | 142 | Both have half by 122, and all by 262 | 7.4; 15 | queue 3.0, computing 2.5, client 1.3, disk 0.6 | 27: **queue 21**, computing 3, disk 2 |
 | Its fetch, with a crash of both; 5% | **285** | 93 | a: 190; 258; 280. b: 168; 269; 285 | 9.8; 28 | link 3.6, computing 3.6, disk 2.0, client 0.6 | 33: **link 21**, computing 6, disk 5, client 1 |
+| That fetch on another machine; 21% | 447 | 93 | a: 210; 385; 420. b: 270; 430; 447 | 17; 169 | link 6.3, computing 6.2, disk 3.5, client 1.1 | 215: computing 61, queue 58, link 38, client 34, disk 25 |
 
-The split's latencies are of its second half, with 512 writes in flight. In the fetch only a has a client.
+The flat-out split has 512 writes in flight, and its latencies are of its second half. In a fetch only a has a client. The queue is the wait for room in the log.
+A node admits 2,048 writes, so a queue of 250 ms is a ration of 8,000 a second, and the rest pile up in the client as a backlog.
+
+The last run read back all 147 million blocks of the volume and the copy on both nodes, and all were right. Its peak memory was 367 MiB.
+The other two were stopped while reading back, after 13 and 17 million right blocks of one node.
 
 | Up to the 90% | Loop computing | Disk busy | Committing | Saving the memo | Written; read; sent, MB/s |
 |---|---|---|---|---|---|
+| Split on one side | 89% | 92% | 76% | 35% | 182; 72; 0 |
+| Resync, source | 97% | 98% | 80% | 42% | 153; 311; 313 |
+| Resync, target | 79% | 97% | 44% | 26% | 420; 55; 0 |
 | Split on both sides | 94% | 98% | 84% | 30% | 557; 226; 0 |
 | Fetch, a | 91% | 99% | 77% | 50% | 462; 332; 302 |
 | Fetch, b | 77% | 99% | 51% | 26% | 453; 361; 263 |
 
-These run side by side, so they do not add up. The loop waits for the rest of its time. "Disk busy" only means that some operation was under way.
+These run side by side, so they do not add up. A loop waits for the rest of its time, and its turns grow with the load, so a high share alone does not mean that it is full. "Disk busy" only means that some operation was under way.
 
 **The limits.** fio on these machines' real disks reads 1.47 GB/s and writes 1.99 GB/s in sequence, and makes one durable write in 0.145 ms. A resync must read 73.7 GB beside the clients' 61 MB/s,
 which takes 52 s. In a fetch each disk must also write as much, beside the same load, which takes 93 s. The limit of a split that is written flat out is the floor's rate there with one node in memory,
 126,600 writes/s. A write's limit is two durable writes in series, 0.3 ms. The floor itself, on one real disk there, had 2.5 ms at 15,000/s, and a p99 of 5.1.
 
-**Why the last were last.** No phase has a long tail: the last tenth of the blocks takes 6 to 8% of the time, and both nodes end within 2%. The machines are busy, and what is busy is each node's one event loop.
-The slowest writes wait for others: in the split for the sweep, and in the fetch behind the fetch's own bytes, in the one TCP stream that both share.
+**Why the last were last.** No phase has a long tail: the last tenth of the blocks takes 4 to 11% of the time, and the two nodes end within 6%. The machines are busy, and what is busy is each node's one event loop.
+The slowest writes wait for others. In a resync or a fetch they stand behind its bytes in the one TCP stream, since that link has no delay of its own. In a split they wait for the sweep.
+The paced split's whole tail is one spell of ten seconds in which the host took a third of the time: the sweep fell behind, and rationed the clients.
 
 ## The largest runs on a real disk
 
@@ -62,9 +73,22 @@ The same machines have 24 GB of disk. Node a was on that, b on 16 GB of tmpfs, a
 | Split of 1.3 million a side, after a crash | 47 | | | 17; 4,574 | disk 10, computing 5, client 2 | 4,622: **backlog** behind a queue of 281 |
 | Its fetch | **104** | 7 | a: 50; 76; 84. b: 64; 98; 104 | 29; 4,313 | computing 15, disk 7, link 5, client 2 | 4,374: backlog behind a queue of 215 |
 
-The queue is the wait for room in the log. A node admits 2,048 writes, so a queue of 250 ms is a ration of 8,000 a second, and the rest pile up in the client.
 In the resync, b had no disk to wait for and its loop was 37% busy, but it rationed the feed. Node a left it as too slow ten times, and each time nothing was fetched for 10 s.
 Each store here was filling most of a small disk, which caps the log. The same resync of 500,000 blocks into 3 GB did not show it.
+
+## A database, with phases of a minute
+
+`cycle --fresh --traffic database --phase 60 --split 120`, with a on the real disk and b on tmpfs. The host took 7%, and every block read back right.
+
+| Phase | Took, s | Half; 90%; all | p50; p99, ms | The typical write, ms | The slowest 1%, ms | a's loop; commits; saves busy |
+|---|---|---|---|---|---|---|
+| Connected | 120 | | 4.7; 22 | disk 2.2, computing 1.2, link 0.9 | 26: disk 10, computing 6, link 5, client 4 | 78; 93; 85% |
+| Separated | 119 | | 2.6; 9.8 | disk 1.8, computing 0.5 | 12: disk 8, computing 3 | 75; 94; 86% |
+| Resync | 5.8 | 3.8; 5.3; 5.8 | 13; 34 | disk 5.3, computing 4.4, link 2.5 | 55: **room in b's log 32**, computing 10, disk 8 | 88; 90; 91% |
+| Fetch | 13.4 | 5.8; 12.2; 13.3 | 46; **663** | computing 13, link 12, disk 11, client 7 | 674: **backlog** behind a queue of 156 | 92; 86; 82% |
+| Diverged | 60 | | 8.8; 25 | disk 3.6, computing 3.3, link 1.5 | 30: link 11, computing 10, disk 8 | 88; 91; 92% |
+
+On a real disk, commits and saves each run back to back, so a write pays for about one and a half of each. After a minute of writing on both sides the fetch rations sales, which phases of four seconds never showed.
 
 ## Two machines
 
@@ -98,6 +122,7 @@ The floor ran minutes after twinvol, and the hosts' load changed meanwhile. No p
 ## What did not work
 
 - **`full --power --compact` is too slow for the full size.** Its disk is ext4 on a loop device on FUSE, which serves one request at a time. Once the sweep began it took 4,000 to 8,000 writes/s, and was stopped at 3 million blocks.
+  A million blocks on one side, with both power losses, read back right. That resync took 813 s, beside a load that the disk could not carry.
   It also could not run its second case, since the daemons were started in the first one's mount namespace. That is fixed.
 - **zram** would have held compressible blocks on a real block device, but these machines do not allow one to be made.
 - **Reading back in the load's order** loads a page of the map for each block, and did 40,000 a second. It now goes in the order of the blocks.
