@@ -1,6 +1,6 @@
-# Changed tests of 0.4.0: two that failed when heartbeats moved
+# Changed tests of 0.4.0: five that failed when heartbeats moved
 
-Both are in the simulator, and had passed by the luck of their seeds.
+All are in the simulator, and had passed by the luck of their seeds.
 
 ## A link that is wide again
 
@@ -24,3 +24,13 @@ B now sells for 10 s first. The limit is the same, and there are eight seeds for
 - The wide link is as strict. Without the change to the heartbeats, the old test failed with the shifts 2 and 3.
 - The first seller's test is as strict. The second had no limit on the time with two sellers, but for its 100 s. It now allows 10 s, and that seller must stay.
   That is still more than the old 5 s, which only one lucky seed had met. The manual promises no time.
+
+## Three twins
+
+Each failed only with the short or the shipped patience. The shares are of runs with other values of `TWINVOL_SIM_SHIFT`, before heartbeats moved and after. No limit has changed.
+
+| Test | Passed | What was wrong | Now |
+|---|---|---|---|
+| `leads::the_only_writer_comes_to_pay_one_round_trip_on_either_node` | 6 and 19 of 24 | It took a mean of 60 writes, of which one rare delay moves that by 0.15 crossings | The mean of 300. It passed 12 of 12 |
+| `comparisons::sales_go_on_while_a_promoted_copy_is_compared_and_are_all_in_the_old_volumes_map` | 40 and 45 of 60 | The mean of eight seeds had to be 6, where the true one is about 6.25 | 64 seeds, the old ones among them, and each must still meet its own limits. The margin stays thin: it passed 7 of 9 |
+| `unseen::a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits` | 196 and 194 of 200 | It took the guest's first write to have arrived after 58 ms, but a rare delay is up to 100. That write, whose client still waits, then rightly lands last | It waits until that has arrived. It passed 100 of 100 |

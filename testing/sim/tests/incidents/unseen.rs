@@ -148,6 +148,8 @@ fn a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits()
         pair.use_client(B, 1);
         let [held, behind] = [BLOCK, BLOCK + 1].map(|block| pair.begin_write(B, block));
         pair.run_for(millis(50));
+        // A trial that is still on its way may rightly land on the newer write.
+        pair.until(|world| world.node(A).unwrap().status().changed_blocks == 2);
         let newer = pair.write(A, BLOCK);
         pair.run_for(millis(hang));
         pair.hang_memo(B, false);
