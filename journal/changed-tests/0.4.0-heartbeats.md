@@ -34,3 +34,5 @@ Each failed only with the short or the shipped patience. The shares are of runs 
 | `leads::the_only_writer_comes_to_pay_one_round_trip_on_either_node` | 6 and 19 of 24 | It took a mean of 60 writes, of which one rare delay moves that by 0.15 crossings | The mean of 300. It passed 12 of 12 |
 | `comparisons::sales_go_on_while_a_promoted_copy_is_compared_and_are_all_in_the_old_volumes_map` | 40 and 45 of 60 | The mean of eight seeds had to be 6, where the true one is about 6.25 | 64 seeds, the old ones among them, and each must still meet its own limits. The margin stays thin: it passed 7 of 9 |
 | `unseen::a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits` | 196 and 194 of 200 | It took the guest's first write to have arrived after 58 ms, but a rare delay is up to 100. That write, whose client still waits, then rightly lands last | It waits until that has arrived. It passed 100 of 100 |
+
+Somebody else checked these three. The last two are as strict. The longer mean of the first would have hidden a change of the lead that came one round late, so the test now demands that change before it measures.

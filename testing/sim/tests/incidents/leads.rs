@@ -48,9 +48,10 @@ fn the_only_writer_comes_to_pay_one_round_trip_on_either_node() {
         for side in [B, A, B] {
             let before = crossings(&mut pair, side);
             crossings(&mut pair, side);
+            assert!(took_lead(&mut pair));
             let after = (0..5).map(|_| crossings(&mut pair, side)).sum::<f64>() / 5.0;
             assert!(before > 4.0 && after < 3.5, "{side}: {before}, and then {after}");
-            assert!(took_lead(&mut pair) && pair.both_are(State::Connected));
+            assert!(pair.both_are(State::Connected));
             pair.leave(side);
         }
         assert_eq!(separations(&pair), [0, 0]);
