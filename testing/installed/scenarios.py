@@ -3,6 +3,8 @@
 import json
 import os
 import re
+import shlex
+import socket
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -260,7 +262,7 @@ def simple_crash_loop(depot, seller, standby):
 
 @scenario
 def hung_unit(depot, seller, _):
-    """Open: K39. This expects the bug, and fails once that is fixed."""
+    """Without --check. This expects the limit of K39, and fails once that is gone."""
     depot.till.close()
     seller.run(f"systemctl kill -s STOP {DATABASE}")
     time.sleep(35)
@@ -268,6 +270,153 @@ def hung_unit(depot, seller, _):
     print("  as expected, nobody notices that nothing sells")
     seller.run(f"systemctl kill -s CONT {DATABASE}")
     reopen_till(depot)
+
+
+@scenario
+def optional_unit(depot, seller, standby):
+    """A camera's indexer comes, crashes for two minutes, neither starts nor stops, and goes. The till keeps its connection."""
+    camera = """[Service]\nType=notify\nNotifyAccess=all\nTimeoutSec=1h\nWorkingDirectory=/srv/depot
+        ExecStart=sh -c 'echo >>camera; test ! -e /run/crashes || exit 1; test -e /run/hangs && trap "" TERM || systemd-notify --ready; exec sleep 999'"""
+    write_units(depot, {"camera.service": camera, "shop.target": "[Unit]\nWants=camera.service"})
+    with_camera = f"{SET} --optional camera"
+    refused(seller, f"{with_camera} --start shop.target", "since shop.target waits for it")
+    refused(seller, f"{with_camera} --start camera", "named by both")
+    connections, entries = depot.till.connections, depot.audited(seller, "start") + depot.audited(seller, "fail")
+
+    def is_undisturbed():
+        now = depot.audited(seller, "start") + depot.audited(seller, "fail")
+        return depot.till.connections == connections and now == entries
+
+    def await_warning(is_raised):
+        until("both say so", lambda: all(("UNIT_FAILED" in it) == is_raised for it in depot.on_both(depot.alarms)))
+
+    for guest in (standby, seller):
+        assert "The changes are made" in guest.run(f"{with_camera} 2>&1")
+    until("it runs", lambda: is_active(seller, "camera"))
+    refused(standby, "systemctl start camera", "Assertion failed")
+    seller.run("touch /run/crashes; systemctl kill -s KILL camera")
+    await_warning(True)
+    began = time.monotonic()
+    while time.monotonic() < began + 120:
+        assert all("UNIT_FAILED" in it and "NOT_SERVING" not in it for it in depot.on_both(depot.alarms))
+        time.sleep(3)
+    starts = int(seller.run("rm /run/crashes; wc -l </srv/depot/camera"))
+    print(f"  it was started {starts} times; no sale for {depot.till.longest_gap(began):.2f} s")
+    await_warning(False)
+    assert starts >= 5 and is_active(seller, "camera") and is_undisturbed()
+
+    standby.run("touch /run/hangs")
+    for target in (standby, seller):
+        seller.run(f"timeout 100 twinvol service move depot {target.name}")
+        assert depot.settle()[0] is target and not is_active(depot.other(target), "camera")
+        await_warning(target is standby)
+    standby.run("rm /run/hangs")
+    connections, entries = depot.till.connections, depot.audited(seller, "start") + depot.audited(seller, "fail")
+    refused(seller, SET, "leave the service, and stop: camera.service")
+    depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
+    until("it has stopped", lambda: not is_active(seller, "camera"))
+    assert is_undisturbed()
+
+
+@scenario
+def checked_unit(depot, seller, standby):
+    """K39: a database that hangs is restarted, though a camera writes on. One that is busy or starts slowly is not."""
+    text = r"""%i $HOME "a  b" `id` \n; #"""
+    ask = "/usr/lib/postgresql/15/bin/psql -X -h 127.0.0.1 -U postgres -c 'select 1'"
+    check = f"printf %s '{text}' >/run/checked.new; mv /run/checked.new /run/checked\ntest ! -e /run/refuses && {ask}"
+    camera = "[Service]\nExecStart=sh -c 'while sleep 2; do dd if=/dev/zero of=/srv/depot/frame count=1 conv=fsync status=none; done'"
+    write_units(depot, {"camera.service": camera})
+    connections, failures = depot.till.connections, len(depot.audited(seller, "fail"))
+
+    def await_alarm(is_raised):
+        until("both say so", lambda: all(("NOT_SERVING" in it) == is_raised for it in depot.on_both(depot.alarms)))
+
+    def assert_is_left_alone(words):
+        await_alarm(True)
+        time.sleep(55)
+        assert words in depot.status(standby)["service"]["reason"] and not depot.audited(seller, "fail")[failures:]
+
+    depot.on_both(lambda it: it.run(f"{SET} --optional camera --check {shlex.quote(check)}"))
+    assert until("it has run", lambda: seller.attempt("cat /run/checked").stdout) == text
+    time.sleep(10)
+    standby.run("test ! -e /run/checked")
+    seller.run("touch /run/refuses")
+    assert_is_left_alone("the check fails")
+    assert depot.till.connections == connections
+    depot.till.close()
+    seller.run("twinvol service stop depot; twinvol service start depot")
+    assert_is_left_alone("has not passed since the start")
+    seller.run("rm /run/refuses")
+    reopen_till(depot)
+    await_alarm(False)
+    depot.await_sales()
+
+    began = time.monotonic()
+    seller.run(f"systemctl kill -s STOP {DATABASE}")
+    await_alarm(True)
+    print(f"  the alarm came after {time.monotonic() - began:.0f} s")
+    failure = until("it has failed", lambda: depot.audited(seller, "fail")[failures:])
+    assert "its units have hung" in failure[0]["reason"], failure
+    assert depot.settle()[0] is seller
+    print(f"  {failure[0]['reason']}; no sale for {depot.till.longest_gap(began):.2f} s")
+    depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
+
+
+@scenario
+def virtual_machine(depot, seller, standby):
+    """QEMU, as the manual starts it, boots counter.s from a second volume. No answered count is ever given again."""
+    address, image = "192.0.2.11", seller.work / "counter"
+    vm = f"twinvol service set cams --no-mount --start vm --address {address}/24"
+    manual = (Path(__file__).parents[2] / "docs/service.md").read_text()
+    disk = re.search(r"-blockdev .*\n.*drive=depot.*", manual)[0].replace("depot", "cams")
+    machine = "-accel tcg,tb-size=16 -m 16 -nodefaults -display none -serial tcp:0.0.0.0:7000,server=on,wait=off"
+    write_units(depot, {"vm.service": f"[Service]\nExecStart=qemu-system-x86_64 {machine} {disk}"})
+    host(f"as --32 -o {image}.o {Path(__file__).parent}/counter.s; objcopy -O binary {image}.o {image}")
+    counts = [0]
+
+    def sells():
+        try:
+            with socket.create_connection((address, 7000), timeout=5) as line:
+                line.sendall(b"+")
+                answer = line.makefile("rb").read(2)
+        except OSError:
+            return False
+        if len(answer) == 2:
+            counts.append(int.from_bytes(answer, "little"))
+            assert counts[-1] > counts[-2], f"a write that was answered is missing: {counts}"
+        return len(answer) == 2
+
+    def await_sales(guest):
+        for _ in range(10):
+            until("the virtual machine sells", sells, 240)
+        return guest.run("pgrep qemu-system")
+
+    with second_volume(depot, seller, standby), open(image) as sector:
+        seller.run("cat >/root/vm.img; truncate -s 1M /root/vm.img; twinvol import cams /root/vm.img --yes", stdin=sector)
+        refused(seller, vm, "access=exclusive")
+        depot.on_both(lambda it: it.run("twinvol set cams access=exclusive"))
+        for guest in (seller, standby):
+            guest.run(f"{vm}; twinvol service start cams; sync")
+        process = await_sales(seller)
+        refused(standby, "systemctl start vm", "Assertion failed")
+        assert all("Nothing has changed" in it for it in depot.on_both(lambda it: it.run(f"{vm} 2>&1")))
+        seller.run("systemctl restart twinvol@cams")
+        assert await_sales(seller) == process
+        seller.run("twinvol hold cams --release --yes")
+        until("the standby says so", lambda: "no unit has the volume open" in standby.run("twinvol service status cams"))
+        assert await_sales(seller) != process
+        for target in (standby, seller):
+            seller.run(f"twinvol service move cams {target.name}")
+            await_sales(target)
+            depot.other(target).run("! pgrep qemu-system")
+        began = time.monotonic()
+        seller.pull_plug()
+        await_sales(standby)
+        print(f"  it sold again {time.monotonic() - began:.0f} s after the seller's death, and has counted to {counts[-1]}")
+        seller.power_on()
+        seller.await_boot()
+        until("it stands by", lambda: "it runs on" in seller.attempt("twinvol service status cams").stdout)
+        standby.run("twinvol service stop cams")
 
 
 @scenario
@@ -342,6 +491,14 @@ def repeated_set(depot, seller, standby):
     assert "leave the service" in seller.run(f"{forgetful} --dry-run --yes")
     assert seller.run(f"{SET} --dry-run; {SET}") == "Nothing would change."
     assert seller.run("cat /etc/twinvol/depot.json") == settings and depot.till.connections == connections
+    traces = f"stat -c %y /etc/twinvol/depot.json; systemctl show -P InvocationID {RUNNER} {DATABASE}"
+    for guest in depot.guests:
+        before = guest.run(traces)
+        assert "Nothing has changed" in guest.run(f"{SET} --format {depot.file_system} 2>&1") and guest.run(traces) == before
+    standby.run(f"chattr -i /srv/depot; rm /etc/systemd/system/{DATABASE}.service.d/twinvol-*; systemctl disable --now {RUNNER}")
+    repairs = standby.run(f"{SET} --dry-run")
+    assert len(repairs.splitlines()) == 4 and f"{repairs}\nThe changes are made" in standby.run(f"{SET} 2>&1"), repairs
+    assert standby.run(f"{SET} --dry-run; sync") == "Nothing would change." and depot.till.connections == connections
     with second_volume(depot, seller, standby):
         cams = "twinvol service set cams --mount /srv/cams --mkdir --takeover 30s --format ext4"
         refused(standby, f"{cams} --start {DATABASE}", f"{DATABASE}.service belongs to the service depot")
@@ -770,6 +927,7 @@ def beside_the_last_runner(depot, seller, standby):
         standby.run(rf"""install -D /dev/stdin /opt/earlier/twinvol
             printf '[Service]\nExecStart=\nExecStart=/opt/earlier/twinvol service run depot\n' | install -Dm644 /dev/stdin {drop_in}
             systemctl daemon-reload; systemctl restart {RUNNER}""", stdin=binary)
+    refused(standby, f"{SET} --check true", "this node's runner runs twinvol 0.3.0, which does not know --check")
     for frozen in (seller, standby):
         assert depot.settle()[0] is frozen
         freeze_in_a_cut(depot, frozen, depot.other(frozen), frozen.process.send_signal, SIGSTOP, SIGCONT)

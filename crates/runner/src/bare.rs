@@ -4,7 +4,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{CWD, Dir, IFlags, Mode, OFlags};
+use rustix::fs::{CWD, Dir, IFlags, Mode, OFlags, StatVfsMountFlags};
 use rustix::io::Errno;
 use rustix::mount::OpenTreeFlags;
 
@@ -23,6 +23,14 @@ pub(crate) fn protect(point: &str, is_protected: bool) -> Result<()> {
             )
         }),
     }
+}
+
+pub(crate) fn is_protected(point: &str) -> bool {
+    let is_closed = |bare: OwnedFd| {
+        Ok(rustix::fs::fstatvfs(&bare)?.f_flag.contains(StatVfsMountFlags::RDONLY)
+            || rustix::fs::ioctl_getflags(&bare)?.contains(IFlags::IMMUTABLE))
+    };
+    open(point).and_then(is_closed).unwrap_or(false)
 }
 
 pub(crate) fn check_empty(point: &str) -> Result<()> {

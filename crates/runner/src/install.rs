@@ -12,7 +12,7 @@ use crate::address::Address;
 use crate::attachment::Attachment;
 use crate::change::Change;
 use crate::settings::{Settings, Source, remove_file};
-use crate::systemd::systemctl;
+use crate::systemd::{Properties, systemctl};
 use crate::worker::go_on;
 use crate::{bare, members, mount, tool, units};
 
@@ -34,6 +34,8 @@ pub struct Setup {
     earlier: Option<Settings>,
     must_format: bool,
     shared: Vec<String>,
+    /// How the machine differs from settings that are the same as before.
+    repairs: Vec<String>,
 }
 
 impl Setup {
@@ -45,26 +47,39 @@ impl Setup {
     ) -> Result<Setup> {
         let earlier = Settings::read(&Settings::path(&settings.name)).unwrap_or_default();
         let in_use = Settings::read(&Settings::path_in_use(&settings.name))?;
-        settings.plan.mount = check_mount_point(&settings, in_use.as_ref().map(|it| &it.plan))?;
+        if !settings.plan.no_mount {
+            settings.plan.mount = check_mount_point(&settings, in_use.as_ref().map(|it| &it.plan))?;
+        }
         check_address(&settings, earlier.as_ref().map(|it| &it.plan), known)?;
         check_machine(&settings.name)?;
-        settings.named = Some(members::identify(&settings.plan.units)?);
+        let named = members::identify(&settings.plan.units)?;
+        settings.named_optional = members::identify(&settings.plan.optional)?;
+        if let Some(unit) = named.iter().find(|it| settings.named_optional.contains(it)) {
+            bail!("{unit} is named by both --start and --optional; choose one");
+        }
+        settings.named = Some(named);
         let family = settings.family()?;
+        family.check_ties()?;
         let shared = family.shared();
         settings.plan.units = family.members.into_iter().collect();
         settings.minor = family.minor.into_iter().collect();
-        members::check_kinds(&settings.plan.units)?;
+        settings.plan.optional = family.optional.into_iter().collect();
+        members::check_kinds(&settings.plan.all_units())?;
         check_overlap(&settings, &settings.others())?;
-        check_none_runs(&settings.plan.units, in_use.as_ref())?;
-        let must_format;
-        (settings.file_system, must_format) = find_file_system(&settings, format, known)?;
+        check_none_runs(&settings.plan.all_units(), in_use.as_ref())?;
+        let mut must_format = false;
+        if !settings.plan.no_mount {
+            (settings.file_system, must_format) = find_file_system(&settings, format, known)?;
+        }
         // A depot that sells from it already must still be able to change a setting, or a server.
         if !known.is_served
             && earlier.as_ref().is_none_or(|it| it.file_system != settings.file_system)
         {
-            mount::check_kind(&settings.file_system)?;
+            check_kind(&settings)?;
         }
-        Ok(Setup { settings, earlier, must_format, shared })
+        let is_repeated = earlier.as_ref() == Some(&settings);
+        let repairs = if is_repeated { repairs(&settings, in_use.as_ref())? } else { Vec::new() };
+        Ok(Setup { settings, earlier, must_format, shared, repairs })
     }
 
     pub fn change(&self) -> Change {
@@ -73,45 +88,90 @@ impl Setup {
         if self.must_format {
             change.lines.push(format!("The volume gets a new {file_system} file system."));
         }
+        change.lines.extend_from_slice(&self.repairs);
         if !self.shared.is_empty() {
-            change.lines.push(format!(
+            change.remarks.push(format!(
                 "These are watched, but stay free, since the machine may need them too: {}. \
                  Add --start for any that uses the volume.",
                 self.shared.join(" ")
             ));
         }
-        change
-            .lines
-            .extend(mount::check_kind(file_system).err().map(|it| format!("WARNING: {it}.")));
+        change.remarks.extend(check_kind(&self.settings).err().map(|it| format!("WARNING: {it}.")));
         change
     }
 
     pub fn apply(self) -> Result<Settings> {
+        let is_unchanged = self.change().lines.is_empty();
         let Setup { settings, earlier, must_format, .. } = self;
-        let (name, point) = (&settings.name, &settings.plan.mount);
-        let earlier_point = earlier.map(|it| it.plan.mount);
-        bare::protect(point, true)?;
-        if must_format {
-            format(&settings).inspect_err(|_| {
-                go_on(bare::protect(point, earlier_point.as_ref() == Some(point)));
-            })?;
-        }
-        if let Some(earlier) = earlier_point.filter(|it| it != point) {
-            go_on(bare::protect(&earlier, false));
-        }
+        let (name, point) = (&settings.name, settings.plan.mount_point());
         let runner = [units::runner(name)];
-        units::guard(name, &settings.plan.units)?;
+        if is_unchanged {
+            // It only looks for hazards again.
+            systemctl(&["reload"], &runner)?;
+            return Ok(settings);
+        }
+        let earlier_point = earlier.as_ref().and_then(|it| it.plan.mount_point());
+        if let Some(point) = point {
+            bare::protect(point, true)?;
+            if must_format {
+                format(&settings)
+                    .inspect_err(|_| go_on(bare::protect(point, earlier_point == Some(point))))?;
+            }
+        }
+        if let Some(earlier) = earlier_point.filter(|_| earlier_point != point) {
+            go_on(bare::protect(earlier, false));
+        }
+        units::guard(name, &settings.plan.all_units())?;
         units::reload()?;
         settings.write(&Settings::path(name))?;
-        systemctl(&["enable", "--no-reload"], &runner)?;
-        if settings.directory == Path::new("/var/lib/twinvol").join(name) {
-            systemctl(&["enable", "--no-reload"], &[format!("twinvol@{name}.service")])?;
-        }
+        systemctl(&["enable", "--no-reload"], &started_at_boot(&settings))?;
         // The links that `enable` has made must outlast a power cut too.
         rustix::fs::syncfs(fs::File::open("/etc/systemd/system")?)?;
         systemctl(&["reload-or-restart"], &runner)?;
         Ok(settings)
     }
+}
+
+/// The runner comes first.
+fn started_at_boot(Settings { name, directory, .. }: &Settings) -> Vec<String> {
+    let is_packaged = *directory == Path::new("/var/lib/twinvol").join(name);
+    let daemon = is_packaged.then(|| format!("twinvol@{name}.service"));
+    [units::runner(name)].into_iter().chain(daemon).collect()
+}
+
+fn repairs(settings: &Settings, in_use: Option<&Settings>) -> Result<Vec<String>> {
+    let Settings { name, plan, .. } = settings;
+    let mut repairs = Vec::new();
+    if let Some(point) = plan.mount_point().filter(|it| !bare::is_protected(it)) {
+        repairs.push(format!("{point} is made immutable again."));
+    }
+    if !units::wrong_guards(name, &plan.all_units())?.is_empty() {
+        repairs.push("The units' guards are put right.".into());
+    }
+    for unit in started_at_boot(settings) {
+        if !systemctl(&["is-enabled"], std::slice::from_ref(&unit)).is_ok_and(|it| it == "enabled")
+        {
+            repairs.push(format!("{unit} is enabled again."));
+        }
+    }
+    if units::running(&[units::runner(name)])?.is_empty() {
+        repairs.push(format!("{} is started.", units::runner(name)));
+    }
+    if in_use.is_some_and(|it| !it.runs_like(settings)) {
+        repairs.push("The service still runs by earlier settings, and is restarted.".into());
+    }
+    Ok(repairs)
+}
+
+/// That of the service's runner, if one runs. An upgrade leaves a seller's as it is.
+pub fn running_release(name: &str) -> Option<String> {
+    let shown = Properties::of(&[units::runner(name)], "MainPID").ok()?.pop()?;
+    let said = tool::run(&format!("/proc/{}/exe", shown.get("MainPID")), ["--version"]).ok()?;
+    said.split(' ').nth(1).map(str::to_owned)
+}
+
+fn check_kind(settings: &Settings) -> Result<()> {
+    if settings.plan.no_mount { Ok(()) } else { mount::check_kind(&settings.file_system) }
 }
 
 /// Stops the service here, which hands it to the other node. Returns the units, which are free again.
@@ -124,39 +184,43 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
     units::reload()?;
     remove_file(&path)?;
     go_on(remove_file(&Settings::path_of_peers_card(name)));
-    plan.iter().for_each(|it| go_on(bare::protect(&it.mount, false)));
-    Ok(plan.map(|it| it.units).unwrap_or_default())
+    plan.iter().filter_map(Plan::mount_point).for_each(|it| go_on(bare::protect(it, false)));
+    Ok(plan.map(|it| it.all_units()).unwrap_or_default())
 }
 
 /// Protects what an earlier release has set up. Fails if `set` would not take that any more.
 pub(crate) fn review(settings: &Settings) -> Result<()> {
-    let Plan { mount: point, units, .. } = &settings.plan;
-    let protected = bare::protect(point, true).and_then(|()| bare::check_empty(point));
+    let (point, units) = (settings.plan.mount_point(), &settings.plan.all_units());
+    let protected =
+        point.map_or(Ok(()), |it| bare::protect(it, true).and_then(|()| bare::check_empty(it)));
     let guarded = members::check_kinds(units)
         .and_then(|()| if units::guard(&settings.name, units)? { units::reload() } else { Ok(()) });
     protected.and(guarded)?;
     settings.address().map_or(Ok(()), Address::check_label)?;
     check_overlap(settings, &settings.others())?;
-    if let Some(unit) = settings.family()?.members.iter().find(|it| !units.contains(it)) {
+    let family = settings.family()?;
+    family.check_ties()?;
+    if let Some(unit) = family.members.union(&family.optional).find(|it| !units.contains(it)) {
         bail!(
             "the service starts {unit}, but neither guards nor stops it; run `twinvol service set` \
              again on both nodes"
         );
     }
-    mount::check_kind(&settings.file_system)
+    check_kind(settings)
 }
 
 /// Each of two services may run on another node, so they can have nothing in common.
 fn check_overlap(settings: &Settings, others: &[Settings]) -> Result<()> {
     let ours = &settings.plan;
     for other @ Settings { name, plan: theirs, .. } in others {
-        let lies_in =
-            |inner: &Plan, outer: &Plan| Path::new(&inner.mount).starts_with(&outer.mount);
-        let unit = ours.units.iter().find(|it| theirs.units.contains(it));
+        let lies_in = |inner: &Plan, outer: &Plan| {
+            outer.mount_point().is_some_and(|it| Path::new(&inner.mount).starts_with(it))
+        };
+        let unit = ours.all_units().into_iter().find(|it| theirs.all_units().contains(it));
         let mount = (lies_in(ours, theirs) || lies_in(theirs, ours)).then_some(&theirs.mount);
         let ip = |it: &Settings| it.address().map(Address::ip);
         let address = theirs.address.as_ref().filter(|_| ip(settings) == ip(other));
-        if let Some(common) = unit.or(mount).or(address) {
+        if let Some(common) = unit.as_ref().or(mount).or(address) {
             bail!(
                 "{common} belongs to the service {name}, and two services cannot share it; take it \
                  out of one with `twinvol service set`"
@@ -169,8 +233,9 @@ fn check_overlap(settings: &Settings, others: &[Settings]) -> Result<()> {
 fn check_none_runs(units: &[String], in_use: Option<&Settings>) -> Result<()> {
     let mut running = units::running(units)?;
     if let Some(in_use) = in_use {
-        let started = in_use.family()?.members;
-        running.retain(|it| !in_use.plan.units.contains(it) && !started.contains(it));
+        let family = in_use.family()?;
+        let started = &family.members | &family.optional;
+        running.retain(|it| !in_use.plan.all_units().contains(it) && !started.contains(it));
     }
     if let Some(unit) = running.first() {
         bail!(
@@ -284,6 +349,8 @@ mod tests {
             check_overlap(&cams, &depot).err().map(|it| it.to_string()).unwrap_or_default()
         };
         assert_eq!(check(|_| {}), "");
+        assert_eq!(check(|it| (it.mount, it.no_mount) = (String::new(), true)), "");
+        assert!(check(|it| it.optional.push("till.service".into())).starts_with("till.service"));
         assert_eq!(check(|it| it.mount = "/srv/depot2".into()), "");
         assert!(check(|it| it.units.push("camera.service".into())).starts_with("camera.service"));
         assert!(check(|it| it.mount = "/srv/depot/cams".into()).starts_with("/srv/depot belongs"));

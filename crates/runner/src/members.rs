@@ -6,12 +6,14 @@
 //! - What a member target pulls in, since a target is only a list.
 //! - What a member service pulls in, if that is bound to a member, or nothing else starts it.
 //!
+//! A member is *optional* if the operator has named it so, or if it is a member only through such a one.
+//!
 //! systemd's own targets, twinvol's units and those that the boot or the network waits for never are, and
 //! what they pull in is the machine's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::systemd::Properties;
 
@@ -19,6 +21,8 @@ const NEEDS: &str = "Requires,BindsTo";
 const PULLS: &str = "Requires,BindsTo,Wants,Upholds";
 const PULLED_BY: &str = "RequiredBy,BoundBy,WantedBy,UpheldBy,TriggeredBy";
 const OTHERS: &str = "ConsistsOf,LoadState,Documentation,DefaultDependencies,BusName,Before";
+/// By these and [`NEEDS`], a unit waits for another, or stops with it.
+const TIES: &str = "Requisite,PartOf,StopPropagatedFrom,After";
 /// A member waits for the runner and the mount, so it cannot be something that these wait for.
 const EARLY: [&str; 6] = [
     "local-fs.target",
@@ -33,6 +37,7 @@ type Units = BTreeSet<String>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Family {
+    /// Without the optional ones, here and below.
     pub(crate) members: Units,
     /// The members that another only `Wants=`. The service starts without them.
     pub(crate) minor: Units,
@@ -40,15 +45,27 @@ pub(crate) struct Family {
     pub(crate) pulled_in: Units,
     /// What those cannot do without.
     pub(crate) needed: Units,
+    pub(crate) optional: Units,
+    /// A unit, and an optional one that can hold it up or stop it.
+    tie: Option<(String, String)>,
 }
 
 /// The units that can be reached from the named ones, short of the machine's own.
 struct Graph(BTreeMap<String, Properties>);
 
 impl Family {
-    pub(crate) fn of(named: &[String]) -> Result<Family> {
-        let names = [PULLS, PULLED_BY, OTHERS].join(",");
-        Ok(Graph::load(named, |units| Properties::of(units, &names))?.family(named))
+    pub(crate) fn of(named: &[String], optional: &[String]) -> Result<Family> {
+        let names = [PULLS, PULLED_BY, TIES, OTHERS].join(",");
+        let graph = Graph::load(&[named, optional].concat(), |it| Properties::of(it, &names))?;
+        Ok(graph.family(named, optional))
+    }
+
+    pub(crate) fn check_ties(&self) -> Result<()> {
+        let Some((unit, optional)) = &self.tie else { return Ok(()) };
+        bail!(
+            "{optional} cannot be optional, since {unit} waits for it or stops with it; take it out \
+             of that unit's dependencies and order, or name it with --start"
+        )
     }
 
     /// The services that it starts, and that anything else may start or stop too.
@@ -79,25 +96,37 @@ impl Graph {
         Ok(Graph(found))
     }
 
-    fn family(&self, named: &[String]) -> Family {
-        let named = Units::from_iter(named.to_vec());
-        let members = self.closure(&named, |unit, members| {
+    fn family(&self, named: &[String], optional: &[String]) -> Family {
+        let [named, optional] = [named, optional].map(|it| Units::from_iter(it.to_vec()));
+        let all = self.closure(&(&named | &optional), |unit, members| {
             let mut linked = unit.units(PULLS);
             linked.retain(|it| self.0.get(it).is_some_and(|it| belongs(it, unit, members)));
             [linked, unit.units("ConsistsOf")].concat()
         });
-        let vital = self.closure(&named, |unit, _| {
-            let mut linked = unit.units(if is_target(unit.id()) { PULLS } else { NEEDS });
-            linked.retain(|it| members.contains(it));
-            [linked, unit.units("ConsistsOf")].concat()
+        let reach = |among: &Units, links: fn(&Properties) -> &str| {
+            self.closure(&named, |unit, _| {
+                let linked = [unit.units(links(unit)), unit.units("ConsistsOf")].concat();
+                linked.into_iter().filter(|it| among.contains(it)).collect()
+            })
+        };
+        let members = reach(&(&all - &optional), |_| PULLS);
+        let vital = reach(&members, |unit| if is_target(unit.id()) { PULLS } else { NEEDS });
+        let optional = &all - &members;
+        let mut pulled_in = self.closure(&vital, |unit, _| {
+            unit.units(PULLS).into_iter().filter(|it| !optional.contains(it)).collect()
         });
-        let mut pulled_in = self.closure(&vital, |unit, _| unit.units(PULLS));
+        let tie = pulled_in.union(&members).filter_map(|it| self.0.get(it)).find_map(|unit| {
+            let tied = [unit.units(NEEDS), unit.units(TIES)].concat();
+            Some((unit.id().to_owned(), tied.into_iter().find(|it| optional.contains(it))?))
+        });
         pulled_in.retain(|it| it.ends_with(".service"));
         Family {
             minor: &members - &vital,
             members,
             pulled_in,
             needed: self.closure(&vital, |unit, _| unit.units(NEEDS)),
+            optional,
+            tie,
         }
     }
 
@@ -201,6 +230,10 @@ mod tests {
 
     /// Each unit is its name, and its properties between semicolons.
     fn family(named: &str, units: &[&str]) -> Family {
+        family_beside(named, &[], units)
+    }
+
+    fn family_beside(named: &str, optional: &[String], units: &[&str]) -> Family {
         let text = |unit: &&str| {
             format!(
                 "LoadState=loaded\nDefaultDependencies=yes\nId={}\n\n",
@@ -212,7 +245,7 @@ mod tests {
             Ok(all.iter().filter(|unit| asked.iter().any(|it| it == unit.id())).cloned().collect())
         };
         let named = [named.to_owned()];
-        Graph::load(&named, show).unwrap().family(&named)
+        Graph::load(&[&named, optional].concat(), show).unwrap().family(&named, optional)
     }
 
     fn names(units: impl IntoIterator<Item = String>) -> String {
@@ -244,6 +277,30 @@ mod tests {
         );
         assert_eq!(names(family.shared()) + &names(family.minor), "");
         assert_eq!(names(family.members), "depot.target till.service");
+    }
+
+    #[test]
+    fn an_optional_unit_takes_only_what_is_its_own_and_may_hold_nothing_up() {
+        let beside_camera = |till: &str| {
+            let units = [
+                &format!("till.service; Requires=db.service; {till}"),
+                "db.service; RequiredBy=till.service camera.service",
+                "camera.service; Requires=db.service frames.service; After=db.service",
+                "frames.service; RequiredBy=camera.service",
+            ];
+            family_beside("till.service", &["camera.service".into()], &units)
+        };
+        for till in ["Before=", "Wants=camera.service", "ConsistsOf=camera.service"] {
+            let family = beside_camera(till);
+            family.check_ties().unwrap();
+            assert_eq!(names(family.optional), "camera.service frames.service", "{till}");
+            assert_eq!(names(family.members), "db.service till.service", "{till}");
+            assert_eq!(names(family.pulled_in), "db.service till.service", "{till}");
+        }
+        for till in ["BindsTo=camera.service", "PartOf=camera.service", "After=frames.service"] {
+            let refusal = beside_camera(till).check_ties().unwrap_err().to_string();
+            assert!(refusal.contains("since till.service waits for it"), "{till}");
+        }
     }
 
     /// U71.

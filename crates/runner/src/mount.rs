@@ -235,6 +235,11 @@ fn describe_user(process: &Path, device: u64, units: &[String]) -> Option<String
     describe_outsider(process, units).filter(|_| uses(process, device))
 }
 
+/// As [`uses`] takes it.
+pub(crate) fn device_at(point: Option<&str>) -> Result<Option<u64>> {
+    Ok(point.map(fs::metadata).transpose()?.map(|it| it.dev()))
+}
+
 pub(crate) fn uses(process: &Path, device: u64) -> bool {
     let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|it| it.path());
     let mut files = ["cwd", "root", "exe"].map(|it| process.join(it)).into_iter().chain(open);

@@ -1,7 +1,6 @@
 //! Tells a start that may sell already from one that only recovers, by the states and open files of its units.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
@@ -11,13 +10,14 @@ use crate::settings::Settings;
 use crate::systemd::Properties;
 
 pub(crate) fn may_sell(settings: &Settings) -> Result<bool> {
-    let device = fs::metadata(&settings.plan.mount)?.dev();
+    let device = mount::device_at(settings.plan.mount_point())?;
     let units = Properties::of(&settings.plan.units, "ActiveState,SubState")?;
     let processes = Vec::from_iter(fs::read_dir("/proc")?.flatten().map(|it| it.path()));
     let uses_volume = |unit: &Properties| {
         let unit = [unit.id().to_owned()];
         let is_its = |process: &&Path| mount::is_in_units(process, &unit) == Some(true);
-        processes.iter().map(AsRef::as_ref).filter(is_its).any(|it| mount::uses(it, device))
+        let mut its = processes.iter().map(AsRef::as_ref).filter(is_its);
+        its.any(|it| device.is_none_or(|device| mount::uses(it, device)))
     };
     Ok(judge(&units, uses_volume))
 }

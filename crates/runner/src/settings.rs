@@ -20,13 +20,19 @@ pub struct Settings {
     pub name: String,
     pub directory: PathBuf,
     pub source: Source,
-    /// Fixed here, so that whoever can write the volume cannot choose the kernel's driver.
+    /// Fixed here, so that whoever can write the volume cannot choose the kernel's driver. Empty without a mount.
     pub file_system: String,
+    #[serde(alias = "plan_0_4")]
     pub plan: Plan,
     pub fence: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<String>,
     /// The plan's units that the operator has asked for. 0.3.0 did not record that.
     #[serde(default)]
     pub named: Option<Vec<String>>,
+    /// The plan's optional units that the operator has asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named_optional: Vec<String>,
     /// The plan's units without which the service starts all the same.
     #[serde(default)]
     pub minor: Vec<String>,
@@ -69,7 +75,12 @@ impl Settings {
     }
 
     pub(crate) fn write(&self, path: &Path) -> Result<()> {
-        write_file(path, &serde_json::to_string_pretty(self)?, 0o600)
+        let mut text = serde_json::to_string_pretty(self)?;
+        // An earlier runner would pass over such an option. Without its `plan`, it refuses the file.
+        if self.plan.new_option().is_some() {
+            text = text.replacen("\n  \"plan\":", "\n  \"plan_0_4\":", 1);
+        }
+        write_file(path, &text, 0o600)
     }
 
     /// Those of this machine's other services that can be read.
@@ -87,7 +98,7 @@ impl Settings {
 
     /// As the units' files are now.
     pub(crate) fn family(&self) -> Result<Family> {
-        Family::of(self.named.as_ref().unwrap_or(&self.plan.units))
+        Family::of(self.named.as_ref().unwrap_or(&self.plan.units), &self.named_optional)
     }
 
     pub(crate) fn address(&self) -> Option<Address> {
@@ -142,5 +153,26 @@ impl Settings {
             "fence": null
         });
         serde_json::from_value(file).expect("every later release reads them")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_with_a_new_option_is_closed_to_an_earlier_runner() {
+        let (scratch, plain) = (tempfile::TempDir::new().unwrap(), Settings::example("depot", &[]));
+        let mut checked = plain.clone();
+        checked.check = Some("echo '\n  \"plan\":' $HOME %i \\".into());
+        checked.plan.has_check = true;
+        for (settings, is_open) in [(plain, true), (checked, false)] {
+            let path = scratch.path().join("depot.json");
+            settings.write(&path).unwrap();
+            let file: serde_json::Value =
+                serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            assert_eq!(file.get("plan").is_some(), is_open);
+            assert_eq!(Settings::read(&path).unwrap(), Some(settings));
+        }
     }
 }

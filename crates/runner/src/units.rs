@@ -2,14 +2,18 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use crate::settings::{Settings, remove_file, write_file};
 use crate::systemd::{Properties, systemctl, systemctl_unless};
+use crate::worker::go_on;
 use crate::{tool, watch};
 
 const CONFIGURATION: &str = "/etc/systemd/system";
+/// How long a unit that is optional, or has hung, may take to stop.
+const STOP_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) fn runner(name: &str) -> String {
     format!("twinvol-service@{name}.service")
@@ -22,24 +26,31 @@ fn permit(name: &str) -> PathBuf {
 
 /// Guards just these units, and no others. Returns whether that has changed anything.
 pub(crate) fn guard(name: &str, units: &[String]) -> Result<bool> {
+    let changes = wrong_guards(name, units)?;
+    for (path, text) in &changes {
+        text.as_ref().map_or_else(|| remove_file(path), |text| write_file(path, text, 0o644))?;
+    }
+    Ok(!changes.is_empty())
+}
+
+/// Each with the text that it should have, unless it should go.
+pub(crate) fn wrong_guards(name: &str, units: &[String]) -> Result<Vec<(PathBuf, Option<String>)>> {
     let file = format!("twinvol-service-{name}.conf");
     let path = |unit: &str| Path::new(CONFIGURATION).join(format!("{unit}.d/{file}"));
-    let mut has_changed = false;
+    let mut wrong = Vec::new();
     for (unit, shown) in units.iter().zip(Properties::of(units, "FragmentPath,SourcePath")?) {
         let text = guard_text(name, &shown);
         if !fs::read_to_string(path(unit)).is_ok_and(|it| it.trim_end() == text) {
-            write_file(&path(unit), &text, 0o644)?;
-            has_changed = true;
+            wrong.push((path(unit), Some(text)));
         }
     }
     for directory in fs::read_dir(CONFIGURATION)? {
         let guard = directory?.path().join(&file);
         if guard.exists() && !units.iter().any(|it| path(it) == guard) {
-            remove_file(&guard)?;
-            has_changed = true;
+            wrong.push((guard, None));
         }
     }
-    Ok(has_changed)
+    Ok(wrong)
 }
 
 pub(crate) fn reload() -> Result<()> {
@@ -71,9 +82,35 @@ pub(crate) fn start(settings: &Settings, is_called_off: &dyn Fn() -> bool) -> Re
     })
 }
 
-pub(crate) fn stop(name: &str, units: &[String]) -> Result<()> {
+/// Does not wait for them, and cannot fail.
+pub(crate) fn start_optional(units: &[String]) {
+    let _it_has_not_failed = systemctl(&["reset-failed"], units);
+    go_on(systemctl(&["start", "--no-block"], units).map(drop));
+}
+
+pub(crate) fn stop(Settings { name, plan, .. }: &Settings, have_hung: bool) -> Result<()> {
     remove_file(&permit(name))?;
-    systemctl(&["stop"], units).map(drop)
+    // Side by side, since systemd may keep the others waiting for an optional one.
+    std::thread::scope(|scope| {
+        scope.spawn(|| go_on(stop_or_kill(&plan.optional)));
+        if have_hung {
+            stop_or_kill(&plan.units)
+        } else {
+            systemctl(&["stop"], &plan.units).map(drop)
+        }
+    })
+}
+
+pub(crate) fn stop_or_kill(units: &[String]) -> Result<()> {
+    loop {
+        let began = Instant::now();
+        let is_late = || began.elapsed() >= STOP_LIMIT;
+        match systemctl_unless(&["stop"], units, &is_late) {
+            Err(_) if is_late() => eprintln!("killing what is left of {}", units.join(" ")),
+            stopped => return stopped.map(drop),
+        }
+        go_on(systemctl(&["kill", "--signal=KILL"], units).map(drop));
+    }
 }
 
 pub(crate) fn running(units: &[String]) -> Result<Vec<String>> {

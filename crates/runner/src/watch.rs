@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use crate::members::Family;
 use crate::settings::Settings;
 use crate::systemd::{Properties, systemctl};
+use crate::units;
 use crate::worker::go_on;
 
 const STATE: &str = "ActiveState,SubState,FreezerState,Type,RemainAfterExit,Job,NRestarts,Result,\
@@ -25,6 +26,8 @@ const REVIVAL_INTERVAL: Duration = Duration::from_secs(10);
 enum Role {
     /// It is only wanted, and is no member. Whoever stops it has meant to.
     Shared,
+    /// The service goes on without it, and counts as serving.
+    Optional,
     /// The service goes on without it, but does not count as serving.
     Minor,
     /// If it ends, the whole service is restarted.
@@ -81,6 +84,10 @@ fn complaint(unit: &Properties) -> String {
     format!("{id} is {state}; see `journalctl -u {id}`")
 }
 
+fn unsteady(id: &str) -> String {
+    format!("{id} has crashed, and does not run steadily yet; see `journalctl -u {id}`")
+}
+
 /// Fails if a unit that the service needs has ended already.
 pub(crate) fn check_start(settings: &Settings) -> Result<()> {
     for unit in Properties::of(&settings.vital_units(), STATE)? {
@@ -124,6 +131,26 @@ impl Watch {
         Ok(())
     }
 
+    /// For a second watch, which has only these, and can only warn.
+    pub(crate) fn look_at_optional(&mut self, optional: &[String]) -> Result<()> {
+        let shown = Properties::of(optional, STATE)?;
+        let units = Vec::from_iter(shown.iter().map(|it| (it, Role::Optional)));
+        let Remedies { start, .. } = self.note(&units, Instant::now())?;
+        start.iter().for_each(|unit| eprintln!("starting {unit} again"));
+        units::start_optional(&start);
+        Ok(())
+    }
+
+    /// Unlike a lapse, it takes only one crash.
+    pub(crate) fn warning(&self) -> Option<String> {
+        self.restarts.series.keys().next().map(|id| unsteady(id)).or_else(|| self.complaint.clone())
+    }
+
+    /// The settings have changed under a service that runs on.
+    pub(crate) fn forget_family(&mut self) {
+        self.family_at = None;
+    }
+
     fn ask(&mut self, settings: &Settings) -> Result<Vec<Properties>> {
         if self.family_at.is_none_or(|at| at.elapsed() >= FAMILY_INTERVAL) {
             (self.family, self.family_at) = (settings.family()?, Some(Instant::now()));
@@ -158,7 +185,8 @@ impl Watch {
             if since < now {
                 self.complaint.get_or_insert_with(|| complaint(unit));
             }
-            let has_failed = verdict == Verdict::Ended && unit.get("ActiveState") == "failed";
+            let has_failed = verdict == Verdict::Ended
+                && (unit.get("ActiveState") == "failed" || role == Role::Optional);
             // A job that has failed half way may not be safe to repeat.
             if has_failed && !is_oneshot && may_revive {
                 remedies.start.push(id.to_owned());
@@ -222,7 +250,7 @@ impl Restarts {
 
     fn lapse(&self) -> Option<String> {
         let (id, _) = self.series.iter().find(|(_, it)| it.is_down || it.crashes >= LOOP)?;
-        Some(format!("{id} has crashed, and does not run steadily yet; see `journalctl -u {id}`"))
+        Some(unsteady(id))
     }
 
     fn note(&mut self, unit: &Properties, has_ended: bool, now: Instant) -> Result<()> {
@@ -330,6 +358,23 @@ mod tests {
         let stopped = |role| after(60, "ActiveState=inactive", role).unwrap();
         assert_eq!(stopped(Role::Shared), (None, Remedies::default()));
         assert!(stopped(Role::Minor).0.is_some());
+    }
+
+    #[test]
+    fn an_optional_unit_that_ends_is_started_alone_and_warned_of_until_it_is_steady() {
+        for ended in ["ActiveState=failed Result=signal", "ActiveState=inactive"] {
+            let (mut watch, began) = (Watch::default(), Instant::now());
+            let mut look = |second, state| {
+                let now = began + Duration::from_secs(second);
+                let remedies = watch.note(&[(&till(state), Role::Optional)], now).unwrap();
+                (!remedies.start.is_empty(), watch.warning().is_some())
+            };
+            for second in (0..300).step_by(2) {
+                assert_eq!(look(second, ended), (second % 10 == 0, true), "{ended}");
+            }
+            assert_eq!(look(300, "ActiveState=active"), (false, true));
+            assert_eq!(look(330, "ActiveState=active"), (false, false));
+        }
     }
 
     /// The seconds at which a unit passes for sound that lives and waits for these times, again and again.

@@ -3,18 +3,19 @@
 //! The parts start in this order: device, mount, address, units. Whatever goes wrong with one, all are
 //! stopped, and the daemon decides where to start them again. The device goes only once its file system
 //! is unmounted everywhere, or has failed. Until then it is *kept*, and the next start mounts it again.
+//! Units that open the volume themselves have neither device nor mount.
 
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use twinvol_service::runner::{LAST_USER_LIMIT, Stage, Task};
+use twinvol_service::runner::{FailedCheck, LAST_USER_LIMIT, Stage, Task};
 
 use crate::address::Silence;
 use crate::attachment::Attachment;
+use crate::check::Check;
 use crate::kernel::{self, Kernel};
 use crate::settings::{Settings, remove_file};
 use crate::watch::Watch;
@@ -41,6 +42,10 @@ pub(crate) struct Board {
     pub(crate) jobs: u32,
     pub(crate) trouble: Option<String>,
     pub(crate) lapse: Option<String>,
+    pub(crate) warning: Option<String>,
+    pub(crate) failed_check: Option<FailedCheck>,
+    /// When the daemon last answered.
+    pub(crate) heard_at: Instant,
     /// What the last review of the settings has found.
     pub(crate) hazard: Option<String>,
     pub(crate) is_leaving: bool,
@@ -53,12 +58,42 @@ pub(crate) struct Board {
     pub(crate) kept: Option<String>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Running {
     pub(crate) settings: Settings,
-    pub(crate) attachment: Arc<Attachment>,
+    pub(crate) attachment: Option<Arc<Attachment>>,
     pub(crate) since: Instant,
     /// As of the last look during its start.
     pub(crate) may_sell: Arc<AtomicBool>,
+}
+
+/// What looks at a service that runs.
+#[derive(Default)]
+struct Watches {
+    units: Watch,
+    optional: Watch,
+    check: Option<Check>,
+}
+
+impl Running {
+    pub(crate) fn detached_for(&self) -> Option<Duration> {
+        self.attachment.as_ref()?.detached_for()
+    }
+
+    /// Why its device will never work again.
+    pub(crate) fn end(&self) -> Option<String> {
+        self.attachment.as_ref()?.end()
+    }
+
+    pub(crate) fn detach(&self) {
+        self.attachment.iter().for_each(|it| it.detach());
+    }
+
+    /// The device, the mount point and the kind of file system.
+    fn mount(&self) -> Option<(&str, &str, &str)> {
+        let Settings { plan, file_system, .. } = &self.settings;
+        Some((&self.attachment.as_ref()?.device, &plan.mount, file_system))
+    }
 }
 
 #[derive(Clone)]
@@ -73,10 +108,20 @@ impl Worker {
         self.board().running.clone()
     }
 
+    /// How long the units' requests have been waiting for the daemon.
+    pub(crate) fn waited(&self, running: &Running) -> Option<Duration> {
+        match running.attachment {
+            Some(_) => running.detached_for(),
+            None => Some(self.board().heard_at.elapsed()).filter(|it| *it >= LOOK_INTERVAL),
+        }
+    }
+
     pub(crate) fn work(&self, jobs: &Receiver<Job>, wake_contact: impl Fn()) {
-        let mut watch = Watch::default();
+        let mut watches = Watches::default();
         loop {
-            let (outcome, finished) = match jobs.recv_timeout(LOOK_INTERVAL) {
+            let job = jobs.recv_timeout(LOOK_INTERVAL);
+            watches.check.take_if(|_| job.is_ok());
+            let (outcome, finished) = match job {
                 Ok(Job::Do(Task::Start)) => (self.start().inspect_err(|_| self.halt()), 1),
                 Ok(Job::Do(Task::Yield)) => (self.give_way(), 1),
                 Ok(Job::Do(Task::Fence)) => (self.fence(), 1),
@@ -87,21 +132,30 @@ impl Worker {
                     }
                     (Ok(()), 1)
                 }
+                Ok(Job::Do(Task::Abort)) => {
+                    self.running().inspect(|it| close_to_clients(&it.settings, true));
+                    self.halt();
+                    (Ok(()), 1)
+                }
                 Ok(Job::Do(Task::Detach)) => {
                     self.halt();
                     self.end_kept(Duration::ZERO);
                     (Ok(()), 1)
                 }
                 Ok(Job::ClearUp(settings)) => (clear_up(&settings), 1),
-                Err(RecvTimeoutError::Timeout) => match self.look(&mut watch) {
+                Err(RecvTimeoutError::Timeout) => match self.look(&mut watches) {
                     Ok(()) => continue,
-                    Err(fault) => (self.give_up(fault), 0),
+                    Err(fault) => {
+                        watches.check = None;
+                        (self.give_up(fault), 0)
+                    }
                 },
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let mut board = self.board();
-            watch.resume(&board.settings);
-            board.lapse = watch.lapse();
+            watches.units.resume(&board.settings);
+            watches.optional = Watch::default();
+            (board.lapse, board.warning, board.failed_check) = (watches.units.lapse(), None, None);
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
@@ -127,12 +181,20 @@ impl Worker {
         eprintln!("starting");
         let (settings, since) = (self.board().settings.clone(), Instant::now());
         let probe = settings.address().map(|address| address.probe_ahead());
-        let point = &settings.plan.mount;
-        ensure!(!mount::is_mounted(point), "something else is mounted on {point}; unmount that");
+        match settings.plan.mount_point() {
+            Some(point) => {
+                ensure!(
+                    !mount::is_mounted(point),
+                    "something else is mounted on {point}; unmount that"
+                )
+            }
+            None => ensure!(kept.is_none(), "the volume's earlier mount is still in use; end that"),
+        }
         settings.write(&Settings::path_in_use(&settings.name))?;
         let attachment = match kept {
             Some(kept) => kept.attachment.clone(),
-            None => Attachment::new(&settings.source, &label(&settings.name))?.into(),
+            None if settings.plan.no_mount => None,
+            None => Some(Attachment::new(&settings.source, &label(&settings.name))?.into()),
         };
         // A mount writes, and beside another seller that would make the pair diverge.
         let silence = probe.map_or(Ok(None), |it| it.join().expect("a probe does not panic"))?;
@@ -140,11 +202,14 @@ impl Worker {
         let mut board = self.board();
         (board.running, board.kept, board.has_mounted) = (Some(running.clone()), None, true);
         drop(board);
-        let Running { settings, attachment, .. } = &*running;
-        mount::mount(&attachment.device, &settings.plan.mount, &settings.file_system)?;
+        let (settings, mut source) = (&running.settings, "the socket");
+        if let Some((device, point, file_system)) = running.mount() {
+            mount::mount(device, point, file_system)?;
+            source = device;
+        }
         let _until_the_start_ends = watch_recovery(settings.clone(), running.may_sell.clone());
-        let (device, units) = (&attachment.device, self.open_to_clients(settings, silence)?);
-        eprintln!("serving from {device}; the units took {:.2} s to start", units.as_secs_f64());
+        let units = self.open_to_clients(settings, silence)?;
+        eprintln!("serving from {source}; the units took {:.2} s to start", units.as_secs_f64());
         Ok(())
     }
 
@@ -154,25 +219,36 @@ impl Worker {
         settings.address().map_or(Ok(()), |address| address.hold(silence))?;
         let began = Instant::now();
         units::start(settings, &|| self.board().is_halting)?;
+        units::start_optional(&settings.plan.optional);
         Ok(began.elapsed())
     }
 
     /// If it fails, the service runs on, unless it could not be started again.
     fn give_way(&self) -> Result<()> {
         let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
-        let settings @ Settings { name, plan, file_system, .. } = &running.settings;
-        mount::check_unused(&plan.mount, &plan.units).or_else(|_| {
-            mount::check_unused(&plan.mount, &members::with_dependents(&plan.units)?)
-        })?;
+        let settings @ Settings { plan, .. } = &running.settings;
+        if let Some(point) = plan.mount_point() {
+            mount::check_unused(point, &plan.all_units()).or_else(|_| {
+                mount::check_unused(point, &members::with_dependents(&plan.all_units())?)
+            })?;
+        }
+        // The till sells meanwhile.
+        go_on(units::stop_or_kill(&plan.optional));
         let began = Instant::now();
-        let stopped = units::stop(name, &plan.units);
+        let stopped = units::stop(settings, false);
         eprintln!("the units took {:.2} s to stop", began.elapsed().as_secs_f64());
         let released = stopped
             .and_then(|()| settings.address().map_or(Ok(()), |address| address.let_go()))
-            .and_then(|()| mount::release(&running.attachment.device, &plan.mount, file_system));
+            .and_then(|()| {
+                running
+                    .mount()
+                    .map_or(Ok(()), |(device, point, kind)| mount::release(device, point, kind))
+            });
         if let Err(obstacle) = released {
-            let resumed =
-                mount::check(&plan.mount).and_then(|()| self.open_to_clients(settings, None));
+            let resumed = plan
+                .mount_point()
+                .map_or(Ok(()), mount::check)
+                .and_then(|()| self.open_to_clients(settings, None));
             resumed.inspect_err(|_| self.halt())?;
             return Err(obstacle);
         }
@@ -183,9 +259,11 @@ impl Worker {
     fn halt(&self) {
         let Some(running) = self.running() else { return self.finish() };
         if !self.is_kept() {
-            let Running { settings, attachment, .. } = &*running;
-            close_to_clients(settings);
-            match mount::withdraw(&attachment.device, &settings.plan.mount, &settings.file_system) {
+            close_to_clients(&running.settings, false);
+            match running
+                .mount()
+                .and_then(|(device, point, kind)| mount::withdraw(device, point, kind))
+            {
                 None => return self.finish(),
                 obstacle => self.board().kept = obstacle,
             }
@@ -195,7 +273,8 @@ impl Worker {
 
     fn mind_kept(&self) {
         let is_needed = |it: Arc<Running>| {
-            it.attachment.end().is_none() && mount::has_file_system(&it.attachment.device)
+            it.end().is_none()
+                && it.mount().is_some_and(|(device, ..)| mount::has_file_system(device))
         };
         if self.is_kept() && !self.running().is_some_and(is_needed) {
             self.finish();
@@ -209,10 +288,12 @@ impl Worker {
             std::thread::sleep(Duration::from_millis(100));
             self.mind_kept();
         }
-        let Some(kept) = self.running() else { return };
-        let (device, point) = (&kept.attachment.device, &kept.settings.plan.mount);
+        let kept = self.running();
+        let Some((device, point, file_system)) = kept.as_deref().and_then(Running::mount) else {
+            return;
+        };
         eprintln!("shutting the file system down, since it is still in use");
-        go_on(mount::mount(device, point, &kept.settings.file_system).and_then(|()| {
+        go_on(mount::mount(device, point, file_system).and_then(|()| {
             go_on(mount::shut_down(device, point));
             mount::abandon(point)
         }));
@@ -221,7 +302,7 @@ impl Worker {
 
     fn finish(&self) {
         let name = self.board().settings.name.clone();
-        self.running().iter().for_each(|running| running.attachment.detach());
+        self.running().iter().for_each(|running| running.detach());
         go_on(detach_orphans(&name));
         go_on(remove_file(&Settings::path_in_use(&name)));
         let mut board = self.board();
@@ -234,33 +315,56 @@ impl Worker {
     fn fence(&self) -> Result<()> {
         let command = self.board().settings.fence.clone().context("no fence command is set")?;
         eprintln!("fencing the other node");
-        let arguments = ["--verbose", "--kill-after=5s", FENCE_LIMIT, "sh", "-c", &command];
-        let is_called_off = || self.board().is_halting;
-        tool::finish(Command::new("timeout").args(arguments), &is_called_off)
-            .map(drop)
+        tool::shell(&command, FENCE_LIMIT, &|| self.board().is_halting)
             .context("the fence command failed")
     }
 
-    fn look(&self, watch: &mut Watch) -> Result<()> {
+    fn look(&self, watches: &mut Watches) -> Result<()> {
         self.mind_kept();
         let Some(running) = self.running().filter(|_| !self.is_kept()) else {
-            watch.forget_old();
+            watches.units.forget_old();
             return Ok(());
         };
-        let Running { settings, attachment, .. } = &*running;
-        if attachment.detached_for().is_some() {
+        if self.waited(&running).is_some() {
             return Ok(());
         }
-        let mounted = mount::check(&settings.plan.mount);
-        if let Some(reason) = attachment.end() {
+        let mounted = running.settings.plan.mount_point().map_or(Ok(()), mount::check);
+        if let Some(reason) = running.end() {
             bail!(reason);
         }
         mounted?;
-        watch.look(settings)?;
-        self.board().lapse = watch.lapse();
+        let settings = &self.take_up_settings(&running, watches);
+        watches.units.look(settings)?;
+        go_on(watches.optional.look_at_optional(&settings.plan.optional));
+        let failed_check = settings.check.as_ref().and_then(|command| {
+            watches.check.get_or_insert_with(|| Check::start(command.clone())).look(settings)
+        });
+        let mut board = self.board();
+        (board.lapse, board.warning) = (watches.units.lapse(), watches.optional.warning());
+        board.failed_check = failed_check;
+        drop(board);
         // Without its cable an interface may have no address at all, and stopping would not mend that.
         let address = settings.address().filter(|it| it.interface().is_ok());
         address.map_or(Ok(()), |address| address.hold(None))
+    }
+
+    /// The optional units and the check change under a service that runs on. Returns what it runs by.
+    fn take_up_settings(&self, running: &Running, watches: &mut Watches) -> Settings {
+        let (old, new) = (&running.settings, self.board().settings.clone());
+        if new == *old || !new.runs_like(old) {
+            return old.clone();
+        }
+        let only_in = |these: &Settings, others: &Settings| {
+            let units = these.plan.optional.iter().filter(|it| !others.plan.optional.contains(it));
+            Vec::from_iter(units.cloned())
+        };
+        go_on(units::stop_or_kill(&only_in(old, &new)));
+        go_on(new.write(&Settings::path_in_use(&new.name)));
+        self.board().running = Some(Running { settings: new.clone(), ..running.clone() }.into());
+        units::start_optional(&only_in(&new, old));
+        watches.units.forget_family();
+        watches.check.take_if(|_| new.check != old.check);
+        new
     }
 
     /// At a shutdown systemd stops the units before the runner, and that is no fault of theirs.
@@ -292,8 +396,10 @@ pub(crate) fn label(name: &str) -> String {
 /// Returns why that run has ended.
 fn clear_up(settings: &Settings) -> Result<()> {
     eprintln!("stopping what the last runner has left");
-    close_to_clients(settings);
-    go_on(mount::unmount(&settings.plan.mount).or_else(|_| mount::abandon(&settings.plan.mount)));
+    close_to_clients(settings, false);
+    if let Some(point) = settings.plan.mount_point() {
+        go_on(mount::unmount(point).or_else(|_| mount::abandon(point)));
+    }
     go_on(remove_file(&Settings::path_in_use(&settings.name)));
     bail!("its runner had died")
 }
@@ -303,9 +409,9 @@ pub(crate) fn detach_orphans(name: &str) -> Result<()> {
 }
 
 /// The address goes first, since another node may have it too.
-fn close_to_clients(settings: &Settings) {
+fn close_to_clients(settings: &Settings, have_units_hung: bool) {
     settings.address().iter().for_each(|address| go_on(address.let_go()));
-    go_on(units::stop(&settings.name, &settings.plan.units));
+    go_on(units::stop(settings, have_units_hung));
 }
 
 pub(crate) fn go_on(outcome: Result<()>) {

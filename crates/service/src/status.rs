@@ -46,6 +46,8 @@ pub enum Problem {
     Unreachable,
     /// Something could write where or when it should not.
     Unsafe,
+    /// An optional one. The service goes on.
+    UnitFailed,
 }
 
 impl fmt::Display for Status {

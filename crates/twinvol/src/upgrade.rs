@@ -44,7 +44,7 @@ pub(super) fn check(directory: &Directory) -> Result<()> {
     Ok(())
 }
 
-fn is_before(version: &str, release: Release) -> bool {
+pub(crate) fn is_before(version: &str, release: Release) -> bool {
     let mut numbers = version.split('.').map(|it| it.parse().ok());
     numbers.next().flatten().zip(numbers.next().flatten()).is_some_and(|it| it < release)
 }

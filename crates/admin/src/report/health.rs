@@ -118,6 +118,7 @@ checks! {
     SERVICE_DIFFERS: Warn,
     SERVICE_UNSAFE: Warn,
     NO_STANDBY: Warn,
+    UNIT_FAILED: Warn,
     BACKUP_OLD: Warn,
 }
 
@@ -152,7 +153,7 @@ pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
     check.finding(sentence)
 }
 
-pub(crate) const OF_SERVICE: [Check; 7] = [
+pub(crate) const OF_SERVICE: [Check; 8] = [
     NOT_SERVING,
     SERVICE_UNREACHABLE,
     UNPLANNED_TAKEOVER,
@@ -160,6 +161,7 @@ pub(crate) const OF_SERVICE: [Check; 7] = [
     SERVICE_STOPPED,
     SERVICE_DIFFERS,
     NO_STANDBY,
+    UNIT_FAILED,
 ];
 
 pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Finding {
@@ -172,6 +174,7 @@ pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Fi
         Problem::NoStandby => NO_STANDBY,
         Problem::Unreachable => SERVICE_UNREACHABLE,
         Problem::Unsafe => SERVICE_UNSAFE,
+        Problem::UnitFailed => UNIT_FAILED,
     };
     check.finding(sentence)
 }

@@ -19,8 +19,10 @@ pub fn render(report: &Report, status: &Status) -> String {
         let after = |seconds: Option<u32>, what: &str| {
             seconds.map_or("never".into(), |seconds| format!("{seconds} s after {what}{fence}"))
         };
-        rows.push(("mount", plan.mount.clone()));
+        rows.push(("mount", plan.mount_point().unwrap_or("none").into()));
         rows.extend((!plan.units.is_empty()).then(|| ("units", plan.units.join(" "))));
+        rows.extend((!plan.optional.is_empty()).then(|| ("optional", plan.optional.join(" "))));
+        rows.extend(plan.has_check.then(|| ("check", "a command".into())));
         rows.extend(plan.address.clone().map(|address| ("address", address)));
         rows.push(("takeover", after(plan.takeover_seconds, "the other node falls silent")));
         rows.push(("alone", after(plan.alone_after_seconds, "a boot, if it served last")));

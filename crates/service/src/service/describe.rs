@@ -75,6 +75,10 @@ impl Service {
         }
         problems.extend(self.unreachable().map(|it| (Problem::Unreachable, it)));
         problems.extend(self.hazard().or_else(|| self.deafness()).map(|it| (Problem::Unsafe, it)));
+        problems.extend(self.notes().find_map(|(node, note)| {
+            let warning = note.warning.as_ref()?;
+            Some((Problem::UnitFailed, format!("{node} sells on, but the optional unit {warning}")))
+        }));
         problems
     }
 
@@ -101,8 +105,9 @@ impl Service {
         self.state() == State::Serving || (self.peer_seems_to_serve() && self.lapse().is_none())
     }
 
-    pub(super) fn own_lapse(&self) -> Option<&str> {
-        self.runner.as_ref()?.lapse.as_deref().filter(|_| self.stage() == Stage::Running)
+    pub(super) fn own_lapse(&self) -> Option<String> {
+        let report = self.runner.as_ref().filter(|_| self.stage() == Stage::Running)?;
+        report.lapse.clone().or_else(|| self.unanswered())
     }
 
     fn lapse(&self) -> Option<String> {

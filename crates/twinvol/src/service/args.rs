@@ -59,14 +59,23 @@ pub(crate) struct Set {
     #[command(flatten)]
     pub(super) node: Place,
     /// An empty directory on which to mount the volume
-    #[arg(long, value_name = "PATH", value_hint = clap::ValueHint::DirPath)]
-    pub(super) mount: String,
+    #[arg(long, value_name = "PATH", value_hint = clap::ValueHint::DirPath, required_unless_present = "no_mount")]
+    pub(super) mount: Option<String>,
+    /// Mount nothing, since a unit opens the volume's socket itself, as QEMU does
+    #[arg(long, conflicts_with_all = ["mount", "mkdir", "format"], requires = "start")]
+    pub(super) no_mount: bool,
     /// Make that directory, if it is missing
     #[arg(long)]
     pub(super) mkdir: bool,
     /// A systemd unit that uses it, and can then start in no other way; may be repeated
     #[arg(long, value_name = "UNIT")]
     pub(super) start: Vec<String>,
+    /// Such a unit that is restarted alone if it fails, and never stops or moves the service; may be repeated
+    #[arg(long, value_name = "UNIT")]
+    pub(super) optional: Vec<String>,
+    /// A shell command that succeeds while the units answer; units that fail it and do no work for 60s are restarted
+    #[arg(long, value_name = "COMMAND", value_parser = command)]
+    pub(super) check: Option<String>,
     /// An IPv4 address that goes with the service, like 192.0.2.10/24; the standby waits while it answers
     #[arg(long, value_name = "CIDR")]
     pub(super) address: Option<Address>,
@@ -85,7 +94,7 @@ pub(crate) struct Set {
     /// Check it and say what would change, but change nothing
     #[arg(long)]
     pub(super) dry_run: bool,
-    /// Do not ask before taking a unit or the address away from the service
+    /// Do not ask before taking a unit, the mount or the address away from the service
     #[arg(long)]
     pub(super) yes: bool,
 }
@@ -104,5 +113,5 @@ fn wait(text: &str) -> Result<Wait, &'static str> {
 }
 
 fn command(text: &str) -> Result<String, &'static str> {
-    if text.trim().is_empty() { Err("an empty command fences nothing") } else { Ok(text.into()) }
+    if text.trim().is_empty() { Err("an empty command does nothing") } else { Ok(text.into()) }
 }

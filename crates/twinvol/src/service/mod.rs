@@ -13,14 +13,14 @@ use twinvol_admin::report::{Report, service};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::settings::{NbdAddress, check_name};
 use twinvol_host::system::service::locate;
-use twinvol_mirror::{Access, State};
+use twinvol_mirror::{Access, ClientInfo, State};
 use twinvol_runner::{Circumstances, Settings, Setup, Source};
 use twinvol_service::{Ask, Plan, Refusal};
 
 pub(crate) use self::args::ServiceCommand;
 use self::args::{Place, Set, Wait};
-use crate::confirm;
 use crate::flaps::{self, PATIENCE, await_connected, await_report};
+use crate::{confirm, upgrade};
 
 const TAKEOVER_SECONDS: u32 = 30;
 const FENCED_TAKEOVER_SECONDS: u32 = 5;
@@ -83,11 +83,15 @@ fn set(args: Set) -> Result<()> {
             "a service needs the volume on a Unix socket; set `nbd = \"unix:PATH\"`, without TLS"
         );
     };
-    let report = match args.format {
-        Some(_) => await_connected(&directory, PATIENCE)?
-            .context("--format needs both nodes; wait until `twinvol status` says connected")?,
-        None => Connection::require(&directory)?.report()?,
-    };
+    let mut report = Connection::require(&directory)?.report()?;
+    if args.format.is_some() && report.status.used_bytes == 0 {
+        report = await_connected(&directory, PATIENCE)?
+            .context("--format needs both nodes; wait until `twinvol status` says connected")?;
+    }
+    ensure!(
+        !args.no_mount || report.status.access_setting == Access::Exclusive,
+        "only an exclusive volume keeps a stale guest from writing; run `twinvol set {name} access=exclusive` on both nodes"
+    );
     ensure!(
         report.status.access_setting != Access::Shared,
         "a shared volume cannot keep a stale mount from writing; set `access = \"exclusive\"`"
@@ -98,18 +102,32 @@ fn set(args: Set) -> Result<()> {
     );
     let is_blank = report.status.used_bytes == 0;
     // A blank volume has no holder yet. The runner's own processes are named after this program.
-    let mut others = report.status.client_list.iter().filter(|it| !it.name.starts_with("twinvol"));
+    let is_units = |client: &ClientInfo| {
+        let Some(service) = &report.service else { return false };
+        let plan =
+            if client.node == node.node { &service.settings } else { &service.peer_settings };
+        plan.as_ref().is_some_and(|it| it.no_mount) && service.serving_on.contains(&client.node)
+    };
+    let mut others = report
+        .status
+        .client_list
+        .iter()
+        .filter(|it| !it.name.starts_with("twinvol") && !is_units(it));
     if let Some(user) = others.find(|it| is_blank || (it.holds && it.node == node.node)) {
         bail!("{} uses the volume on {}; unmount and detach it first", user.name, user.node);
     }
     let plan = Plan {
-        mount: args.mount,
+        mount: args.mount.unwrap_or_default(),
+        no_mount: args.no_mount,
         units: args.start,
+        optional: args.optional,
         address: args.address.map(|it| it.to_string()),
         takeover_seconds,
         alone_after_seconds: args.alone_after.0,
         has_fence: args.fence.is_some(),
+        has_check: args.check.is_some(),
     };
+    plan.new_option().map_or(Ok(()), |option| check_releases(option, &name, &report))?;
     let circumstances = Circumstances {
         is_blank,
         is_served: report.service.as_ref().is_some_and(|it| !it.serving_on.is_empty()),
@@ -122,7 +140,9 @@ fn set(args: Set) -> Result<()> {
         file_system: String::new(),
         plan,
         fence: args.fence,
+        check: args.check,
         named: None,
+        named_optional: Vec::new(),
         minor: Vec::new(),
     };
     let mount = settings.plan.mount.clone();
@@ -135,12 +155,13 @@ fn set(args: Set) -> Result<()> {
     if is_new && !matches!(set, Ok(Some(_))) {
         let _it_may_be_in_use = fs::remove_dir(&mount);
     }
-    let Some(set) = set? else { return Ok(()) };
+    let Some((set, has_changed)) = set? else { return Ok(()) };
     ensure!(
         await_report(&directory, PATIENCE, |it| known_plan(it) == Some(&set.plan))?.is_some(),
         "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
         set.name
     );
+    eprintln!("{}", if has_changed { "The changes are made." } else { "Nothing has changed." });
     match circumstances.peers_plan {
         Some(peers) if peers == set.plan => eprintln!("The service is set on both nodes."),
         _ => eprintln!("The service is set on this node. Set the same on the other."),
@@ -148,18 +169,37 @@ fn set(args: Set) -> Result<()> {
     Ok(())
 }
 
-/// Returns the settings, unless this is a dry run.
-fn show_and_apply(setup: Setup, is_dry_run: bool, yes: bool) -> Result<Option<Settings>> {
+/// An earlier daemon would pass over the option, on either node, and an earlier runner cannot read it.
+fn check_releases(option: &str, name: &str, report: &Report) -> Result<()> {
+    let restart =
+        format!("move the service to the other node, and restart twinvol-service@{name} here");
+    for (who, release, step) in [
+        ("this node's daemon", Some(report.version.clone()), "restart it"),
+        ("the other node", report.status.peer_version.clone(), "upgrade it"),
+        ("this node's runner", twinvol_runner::running_release(name), &restart),
+    ] {
+        if let Some(release) = release.filter(|it| upgrade::is_before(it, (0, 4))) {
+            bail!("{who} runs twinvol {release}, which does not know {option}; first {step}");
+        }
+    }
+    Ok(())
+}
+
+/// Returns the settings and whether anything has changed, unless this is a dry run.
+fn show_and_apply(setup: Setup, is_dry_run: bool, yes: bool) -> Result<Option<(Settings, bool)>> {
     let change = setup.change();
-    let text = change.lines.join("\n");
+    let has_changed = !change.lines.is_empty();
+    let nothing = (is_dry_run && !has_changed).then(|| "Nothing would change.".to_owned());
+    let text =
+        Vec::from_iter(nothing.into_iter().chain(change.lines).chain(change.remarks)).join("\n");
     if is_dry_run {
-        say!("{}", if text.is_empty() { "Nothing would change." } else { &text });
+        say!("{text}");
         return Ok(None);
     }
     if !text.is_empty() {
         confirm(&text, yes || !change.takes_away)?;
     }
-    setup.apply().map(Some)
+    Ok(Some((setup.apply()?, has_changed)))
 }
 
 fn known_plan(report: &Report) -> Option<&Plan> {

@@ -321,6 +321,7 @@ impl Depot {
             self.pair.trace(format_args!("{side}'s runner is told to {:?}", order.task));
             self.pair.coverage.count("order", &format!("{:?}", order.task));
             self.starts.extend((order.task == Task::Start).then_some((side, self.pair.now())));
+            self.ailments[side].unit_hangs &= order.task != Task::Abort;
             runner.report.taken = order.number;
             runner.begin(self.pair.now(), &mut self.rng, order.task);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{RequestError, RequestId};
-use twinvol_service::runner::{DAEMON_PATIENCE, Report, Stage, Task};
+use twinvol_service::runner::{DAEMON_PATIENCE, FailedCheck, Report, Stage, Task};
 
 use crate::{Side, World};
 
@@ -18,6 +18,10 @@ pub struct Ailments {
     pub start_hangs: bool,
     /// It writes all the time while it starts, as a database does that recovers. No unit sells meanwhile.
     pub start_recovers: bool,
+    pub optional_unit_fails: bool,
+    pub check_fails: bool,
+    /// It runs, and does nothing at all. A restart ends that.
+    pub unit_hangs: bool,
     pub mount_is_busy: bool,
     /// Its card on the tills' network has no link.
     pub has_no_network: bool,
@@ -47,6 +51,11 @@ pub(super) struct Runner {
     pub(super) heard_at: Duration,
     pub(super) listened_at: Duration,
     pub(super) sales: u64,
+    pub(super) wrote_at: Duration,
+    /// When the check last passed in this run.
+    pub(super) passed_at: Option<Duration>,
+    /// When the units last did anything that their runner can see.
+    worked_at: Duration,
 }
 
 impl Runner {
@@ -58,11 +67,11 @@ impl Runner {
         self.report.stage = match task {
             Task::Fence => Stage::Fencing,
             Task::Start => Stage::Starting,
-            Task::Yield | Task::Halt | Task::Detach => Stage::Stopping,
+            Task::Yield | Task::Halt | Task::Abort | Task::Detach => Stage::Stopping,
         };
         if task == Task::Start {
             (self.started_at, self.attached_at, self.next_sale) = (now, now, now);
-            self.report.never_mounted = true;
+            (self.report.never_mounted, self.passed_at) = (true, None);
         }
         self.is_detaching = task == Task::Detach;
         let longest = if rng.bool() { 200 } else { 3000 };
@@ -94,10 +103,12 @@ impl Runner {
         let writes = is_kept || matches!(self.report.stage, Stage::Starting | Stage::Running);
         if writes
             && !ailments.runner_lags
+            && !(ailments.unit_hangs && self.report.stage == Stage::Running)
             && let Err(trouble) = self.sell(world, side)
         {
             self.is_mounted = false;
-            if !is_kept {
+            // Nothing tells the runner what has become of a unit's own connection.
+            if !is_kept && !(self.report.plan.no_mount && self.report.stage == Stage::Running) {
                 self.fail(trouble);
             }
         }
@@ -113,6 +124,8 @@ impl Runner {
         }
         self.report.may_sell = self.has_address && ailments.start_hangs && !ailments.start_recovers;
         self.report.lapse = ailments.unit_crashes.then(|| "the unit has crashed".into());
+        self.report.warning = ailments.optional_unit_fails.then(|| "camera has crashed".into());
+        self.check(now, ailments);
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {
             _ if now < self.done_at => {}
@@ -148,6 +161,25 @@ impl Runner {
         false
     }
 
+    /// The check of a virtual machine fails while its volume is away, and its writes are not seen here.
+    fn check(&mut self, now: Duration, ailments: Ailments) {
+        let is_stalled = self.sale.is_some() || !self.is_mounted;
+        let is_checked = self.report.plan.has_check && self.report.stage == Stage::Running;
+        let fails = ailments.check_fails || ailments.unit_hangs || is_stalled;
+        if is_checked && !fails {
+            self.passed_at = Some(now);
+        }
+        if !is_checked || !fails || !(ailments.unit_hangs || self.report.plan.no_mount) {
+            self.worked_at = now;
+        }
+        self.report.failed_check = (is_checked && fails).then(|| FailedCheck {
+            has_passed: self.passed_at.is_some(),
+            lasted: now - self.passed_at.unwrap_or(self.started_at),
+            idle: now - self.worked_at,
+            complaint: "no answer".into(),
+        });
+    }
+
     fn detach(&mut self, world: &mut World, side: Side) {
         if world.node(side).is_some() {
             world.leave(side);
@@ -170,7 +202,9 @@ impl Runner {
             self.sale = None;
         }
         match outcome {
-            Some(Ok(_)) => (self.is_mounted, self.sales) = (true, self.sales + 1),
+            Some(Ok(_)) => {
+                (self.is_mounted, self.sales, self.wrote_at) = (true, self.sales + 1, now)
+            }
             Some(Err(RequestError::Fenced)) => return Err("the device was fenced"),
             Some(Err(_)) if is_connected && !world.is_stopping(side) => {
                 return Err("the file system has failed");
@@ -178,8 +212,9 @@ impl Runner {
             Some(Err(_)) if !self.is_mounted => return Err("cannot open the volume"),
             Some(Err(_)) | None => {}
         }
-        self.report.is_detached =
-            self.is_mounted && (!is_connected || (self.report.is_detached && outcome.is_none()));
+        self.report.is_detached = self.is_mounted
+            && !self.report.plan.no_mount
+            && (!is_connected || (self.report.is_detached && outcome.is_none()));
         if !self.report.is_detached {
             self.attached_at = now;
         }

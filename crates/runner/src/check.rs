@@ -1,0 +1,207 @@
+//! Runs the command of `--check` again and again, and sees whether units that fail it are at work. The
+//! daemon decides what follows.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use twinvol_service::runner::FailedCheck;
+
+use crate::settings::Settings;
+use crate::{mount, tool, units};
+
+const INTERVAL: Duration = Duration::from_secs(5);
+const LIMIT: &str = "30s";
+/// After a longer gap between two looks, nothing is known of the time between them.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// A try that is younger than this is most likely about to pass.
+const USUAL: Duration = Duration::from_secs(2);
+
+/// It ends its command when it is dropped, since that may have a file open on the volume.
+pub(crate) struct Check {
+    tries: Arc<Mutex<Tries>>,
+    must_end: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+    stillness: Option<Stillness>,
+}
+
+#[derive(Clone, Default)]
+struct Tries {
+    has_passed: bool,
+    /// When the first of those that have not passed was begun.
+    open_since: Option<Instant>,
+    complaint: Option<String>,
+}
+
+/// The units have moved no byte since then, and no look has found them at work.
+struct Stillness {
+    since: Instant,
+    looked_at: Instant,
+    bytes: u64,
+}
+
+impl Check {
+    pub(crate) fn start(command: String) -> Check {
+        let (tries, must_end) = (Arc::<Mutex<Tries>>::default(), Arc::<AtomicBool>::default());
+        let (shared, ends) = (tries.clone(), must_end.clone());
+        let thread = thread::spawn(move || {
+            let tries = || shared.lock().expect("nothing panics with it");
+            let is_called_off = || ends.load(Ordering::Relaxed);
+            while !is_called_off() {
+                tries().open_since.get_or_insert_with(Instant::now);
+                match tool::shell(&command, LIMIT, &is_called_off) {
+                    Ok(()) => *tries() = Tries { has_passed: true, ..Tries::default() },
+                    Err(error) => tries().complaint = Some(format!("{error:#}")),
+                }
+                thread::park_timeout(INTERVAL);
+            }
+        });
+        Check { tries, must_end, thread: Some(thread), stillness: None }
+    }
+
+    pub(crate) fn look(&mut self, settings: &Settings) -> Option<FailedCheck> {
+        let Tries { has_passed, open_since, complaint } =
+            self.tries.lock().expect("nothing panics with it").clone();
+        let earlier = self.stillness.take();
+        let began = open_since.filter(|it| it.elapsed() >= USUAL)?;
+        self.stillness =
+            Stillness::after(earlier, began, idle_bytes(&workers(settings)), Instant::now());
+        Some(FailedCheck {
+            has_passed,
+            lasted: began.elapsed(),
+            idle: self.stillness.as_ref().map_or(Duration::ZERO, |it| it.looked_at - it.since),
+            complaint: complaint.unwrap_or("it does not end".into()),
+        })
+    }
+}
+
+impl Drop for Check {
+    fn drop(&mut self) {
+        self.must_end.store(true, Ordering::Relaxed);
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
+            let _it_does_not_panic = thread.join();
+        }
+    }
+}
+
+impl Stillness {
+    fn after(
+        earlier: Option<Self>,
+        failed: Instant,
+        bytes: Option<u64>,
+        now: Instant,
+    ) -> Option<Self> {
+        let bytes = bytes?;
+        let lasts = |it: &Self| {
+            it.bytes == bytes && it.since >= failed && now <= it.looked_at + LONGEST_GAP
+        };
+        Some(Stillness {
+            since: earlier.filter(lasts).map_or(now, |it| it.since),
+            looked_at: now,
+            bytes,
+        })
+    }
+}
+
+/// The processes of the units, and any others with a file on the volume, such as a unit's container. Those
+/// of optional units and the check's own say nothing about the till.
+fn workers(settings: &Settings) -> Vec<PathBuf> {
+    let device = mount::device_at(settings.plan.mount_point()).unwrap_or_default();
+    let ignored = [&settings.plan.optional[..], &[units::runner(&settings.name)]].concat();
+    let counts = |process: &PathBuf| {
+        mount::is_in_units(process, &ignored) == Some(false)
+            && (mount::is_in_units(process, &settings.plan.units) == Some(true)
+                || device.is_some_and(|it| mount::uses(process, it)))
+    };
+    fs::read_dir("/proc")
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|it| it.path())
+        .filter(counts)
+        .collect()
+}
+
+/// All that they have read from storage and written. `None` if a thread runs, or waits for a core or a disk.
+fn idle_bytes(processes: &[PathBuf]) -> Option<u64> {
+    let read = |folder: &Path, file| fs::read_to_string(folder.join(file)).unwrap_or_default();
+    let mut sum = 0u64;
+    for process in processes {
+        for thread in fs::read_dir(process.join("task")).into_iter().flatten().flatten() {
+            let stat = read(&thread.path(), "stat");
+            if stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['R', 'D'])) {
+                return None;
+            }
+        }
+        for line in read(process, "io").lines() {
+            if let Some(("read_bytes" | "write_bytes", bytes)) = line.split_once(": ") {
+                sum = sum.wrapping_add(bytes.parse().unwrap_or(0));
+            }
+        }
+    }
+    Some(sum)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn until(condition: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !condition() {
+            assert!(began.elapsed() < Duration::from_secs(60));
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn a_process_that_computes_is_at_work_and_one_that_sleeps_is_not() {
+        for (script, is_idle) in [("while :; do :; done", false), ("exec sleep 100", true)] {
+            let mut child = Command::new("sh").args(["-c", script]).spawn().unwrap();
+            let process = [PathBuf::from(format!("/proc/{}", child.id()))];
+            let settles = (0..6000).any(|_| {
+                thread::sleep(Duration::from_millis(10));
+                idle_bytes(&process).is_some() == is_idle
+            });
+            child.kill().unwrap();
+            child.wait().unwrap();
+            assert!(settles, "{script}");
+        }
+    }
+
+    #[test]
+    fn stillness_ends_with_a_byte_with_work_with_a_gap_and_with_a_pass() {
+        let began = Instant::now();
+        let at = |second| began + Duration::from_secs(second);
+        let since = |failed, bytes, now| {
+            let earlier = Stillness { since: at(2), looked_at: at(20), bytes: 7 };
+            Stillness::after(Some(earlier), at(failed), bytes, at(now)).map(|it| it.since)
+        };
+        assert_eq!(since(0, Some(7), 22), Some(at(2)));
+        assert_eq!(since(0, Some(8), 22), Some(at(22)));
+        assert_eq!(since(0, None, 22), None);
+        assert_eq!(since(0, Some(7), 40), Some(at(40)));
+        assert_eq!(since(21, Some(7), 24), Some(at(24)));
+    }
+
+    #[test]
+    fn the_command_stays_text_and_is_ended_with_the_check() {
+        let scratch = tempfile::TempDir::new().unwrap();
+        let (text, file) = ("%i $HOME \"a  b\" \\n `x`\n;", scratch.path().join("said"));
+        let check = Check::start(format!(
+            "printf %s '{text}' >{0}; echo $$ >{0}.new; mv {0}.new {0}.pid; exec sleep 100",
+            file.display()
+        ));
+        until(|| file.with_extension("pid").exists());
+        assert_eq!(fs::read_to_string(&file).unwrap(), text);
+        drop(check);
+        let pid = fs::read_to_string(file.with_extension("pid")).unwrap();
+        assert!(!Path::new("/proc").join(pid.trim()).exists());
+    }
+}

@@ -1,0 +1,65 @@
+//! Units that systemd calls active, and that do not serve: they fail their check, or were to open the
+//! volume themselves and do not have it.
+//!
+//! Either raises the alarm. A failed check restarts the service only if it has passed in this run, so the
+//! start is over and the command is right, and if the units do no work, so they are not just busy. Time in
+//! which the volume may have kept them waiting never counts.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Act, Data, ServiceStep};
+
+use super::state::Service;
+use crate::runner::{FailedCheck, Stage, Task};
+
+/// A check that has not passed for this long raises the alarm.
+const CHECK_ALARM: Duration = Duration::from_secs(30);
+/// So do units that have not had the volume open for this long.
+const UNOPENED_ALARM: Duration = Duration::from_secs(4);
+/// It leaves room for two tries of the check.
+const HUNG: Duration = Duration::from_secs(60);
+
+impl Service {
+    /// `was_away`: this daemon has stood still. `was_written`: the volume has changed since the last turn.
+    pub(super) fn note_signs_of_life(&mut self, was_away: bool, was_written: bool) {
+        let is_excused = was_away
+            || self.stage() != Stage::Running
+            || self.is_detached()
+            || self.outlook.data == Data::Unusable;
+        let has_mount = self.record.plan.as_ref().is_none_or(|it| !it.no_mount);
+        if is_excused || has_mount || self.outlook.holder.is_some() {
+            self.opened_at = self.now;
+        }
+        // Under a mount the writer may be an optional unit, and the runner sees who it is.
+        if is_excused || (was_written && !has_mount) {
+            self.excused_at = self.now;
+        }
+    }
+
+    fn failed_check(&self) -> Option<&FailedCheck> {
+        self.runner.as_ref()?.failed_check.as_ref()
+    }
+
+    pub(super) fn unanswered(&self) -> Option<String> {
+        if self.now >= self.opened_at + UNOPENED_ALARM {
+            return Some("no unit has the volume open; see the units' logs".into());
+        }
+        let check = self.failed_check().filter(|it| it.lasted >= CHECK_ALARM)?;
+        let what = if check.has_passed { "fails" } else { "has not passed since the start" };
+        Some(format!("the check {what}: {}", check.complaint))
+    }
+
+    pub(super) fn end_hang(&mut self) {
+        let is_hung = self.now >= self.opened_at + HUNG
+            || (self.now >= self.excused_at + HUNG
+                && self.failed_check().is_some_and(|it| it.has_passed && it.idle >= HUNG));
+        let Some(symptom) = self.unanswered().filter(|_| is_hung && self.stage() == Stage::Running)
+        else {
+            return;
+        };
+        let reason = format!("its units have hung for {} s, and {symptom}", HUNG.as_secs());
+        self.count_failure(self.now, reason.clone());
+        self.record.stop = Some(Act::Service { asker: None, step: ServiceStep::Fail, reason });
+        self.give(Task::Abort);
+    }
+}
