@@ -13,11 +13,11 @@ The seller did not know whether the standby had a cable. A unit that is idle and
 
 ## Fix
 
-The standby tells what it finds at the address. Once the seller has had no link for `--takeover`, and the standby has had one all that time, the seller asks for an ordinary move. A hung unit needs `WatchdogSec=`.
+The standby tells what it finds at the address. Once the seller has had no link for `--takeover`, and the standby has had one all that time, the seller asks for an ordinary move. A hung unit needs `WatchdogSec=`, or [`--check`](../service-checks.md).
 
 ## Test
 
-`the_service_leaves_a_seller_that_has_lost`, `a_seller_without_the_tills_network_stays`, `a_switch_that_comes_back`; installed, `lost_carrier`, and `hung_unit`, which expects no alarm.
+`the_service_leaves_a_seller_that_has_lost`, `a_seller_without_the_tills_network_stays`, `a_switch_that_comes_back`; installed, `lost_carrier`, `checked_unit`, and `hung_unit`, which has no check and expects no alarm.
 
 ## Cost
 

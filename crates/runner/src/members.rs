@@ -22,7 +22,9 @@ const PULLS: &str = "Requires,BindsTo,Wants,Upholds";
 const PULLED_BY: &str = "RequiredBy,BoundBy,WantedBy,UpheldBy,TriggeredBy";
 const OTHERS: &str = "ConsistsOf,LoadState,Documentation,DefaultDependencies,BusName,Before";
 /// By these and [`NEEDS`], a unit waits for another, or stops with it.
-const TIES: &str = "Requisite,PartOf,StopPropagatedFrom,After";
+const TIES: &str = "Requisite,PartOf,StopPropagatedFrom,After,Conflicts";
+/// The same from the other end. systemd shows a tie at both only while it has both units loaded.
+const TIED: &str = "Before,PropagatesStopTo,Conflicts";
 /// A member waits for the runner and the mount, so it cannot be something that these wait for.
 const EARLY: [&str; 6] = [
     "local-fs.target",
@@ -55,7 +57,7 @@ struct Graph(BTreeMap<String, Properties>);
 
 impl Family {
     pub(crate) fn of(named: &[String], optional: &[String]) -> Result<Family> {
-        let names = [PULLS, PULLED_BY, TIES, OTHERS].join(",");
+        let names = [PULLS, PULLED_BY, TIES, TIED, OTHERS].join(",");
         let graph = Graph::load(&[named, optional].concat(), |it| Properties::of(it, &names))?;
         Ok(graph.family(named, optional))
     }
@@ -115,9 +117,9 @@ impl Graph {
         let mut pulled_in = self.closure(&vital, |unit, _| {
             unit.units(PULLS).into_iter().filter(|it| !optional.contains(it)).collect()
         });
-        let tie = pulled_in.union(&members).filter_map(|it| self.0.get(it)).find_map(|unit| {
-            let tied = [unit.units(NEEDS), unit.units(TIES)].concat();
-            Some((unit.id().to_owned(), tied.into_iter().find(|it| optional.contains(it))?))
+        let others = &pulled_in | &members;
+        let tie = self.link(&others, &[NEEDS, TIES].join(","), &optional).or_else(|| {
+            self.link(&optional, TIED, &others).map(|(optional, other)| (other, optional))
         });
         pulled_in.retain(|it| it.ends_with(".service"));
         Family {
@@ -128,6 +130,14 @@ impl Graph {
             optional,
             tie,
         }
+    }
+
+    /// One of the first units, and one of the second that its properties of these names list.
+    fn link(&self, first: &Units, names: &str, second: &Units) -> Option<(String, String)> {
+        first.iter().find_map(|unit| {
+            let linked = self.0.get(unit)?.units(names).into_iter().find(|it| second.contains(it));
+            Some((unit.clone(), linked?))
+        })
     }
 
     /// `step` gives the units to which one leads, and is told all that have been found so far.
@@ -301,6 +311,8 @@ mod tests {
             let refusal = beside_camera(till).check_ties().unwrap_err().to_string();
             assert!(refusal.contains("since till.service waits for it"), "{till}");
         }
+        let units = ["till.service", "camera.service; Before=till.service"];
+        assert!(family_beside("till.service", &["camera.service".into()], &units).tie.is_some());
     }
 
     /// U71.

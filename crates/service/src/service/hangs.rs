@@ -27,7 +27,7 @@ impl Service {
             || self.is_detached()
             || self.outlook.data == Data::Unusable;
         let has_mount = self.record.plan.as_ref().is_none_or(|it| !it.no_mount);
-        if is_excused || has_mount || self.outlook.holder.is_some() {
+        if is_excused || has_mount || was_written || self.outlook.holder.is_some() {
             self.opened_at = self.now;
         }
         // Under a mount the writer may be an optional unit, and the runner sees who it is.
