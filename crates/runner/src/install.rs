@@ -165,6 +165,7 @@ fn repairs(settings: &Settings, in_use: Option<&Settings>) -> Result<Vec<String>
 
 /// That of the service's runner, if one runs. An upgrade leaves a seller's as it is.
 pub fn running_release(name: &str) -> Option<String> {
+    check_machine(name).ok()?;
     let shown = Properties::of(&[units::runner(name)], "MainPID").ok()?.pop()?;
     let said = tool::run(&format!("/proc/{}/exe", shown.get("MainPID")), ["--version"]).ok()?;
     said.split(' ').nth(1).map(str::to_owned)

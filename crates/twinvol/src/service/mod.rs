@@ -89,10 +89,6 @@ fn set(args: Set) -> Result<()> {
             .context("--format needs both nodes; wait until `twinvol status` says connected")?;
     }
     ensure!(
-        !args.no_mount || report.status.access_setting == Access::Exclusive,
-        "only an exclusive volume keeps a stale guest from writing; run `twinvol set {name} access=exclusive` on both nodes"
-    );
-    ensure!(
         report.status.access_setting != Access::Shared,
         "a shared volume cannot keep a stale mount from writing; set `access = \"exclusive\"`"
     );
@@ -128,6 +124,10 @@ fn set(args: Set) -> Result<()> {
         has_check: args.check.is_some(),
     };
     plan.new_option().map_or(Ok(()), |option| check_releases(option, &name, &report))?;
+    ensure!(
+        !plan.no_mount || report.status.access_setting == Access::Exclusive,
+        "only an exclusive volume keeps a stale guest from writing; run `twinvol set {name} access=exclusive` on both nodes"
+    );
     let circumstances = Circumstances {
         is_blank,
         is_served: report.service.as_ref().is_some_and(|it| !it.serving_on.is_empty()),

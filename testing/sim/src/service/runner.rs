@@ -108,7 +108,8 @@ impl Runner {
         {
             self.is_mounted = false;
             // Nothing tells the runner what has become of a unit's own connection.
-            if !is_kept && !(self.report.plan.no_mount && self.report.stage == Stage::Running) {
+            let is_unseen = self.report.plan.no_mount && self.report.stage == Stage::Running;
+            if !is_kept && !is_unseen {
                 self.fail(trouble);
             }
         }

@@ -1,0 +1,43 @@
+# A till that nothing else can stop
+
+## The problem
+
+In an operator's trial a crashing camera indexer restarted PostgreSQL again and again, and the till sold for 46 of 268 s.
+A database that hung raised no alarm ([K39](bugs/K39-a-hung-unit-or-a-lost-cable.md)), and a virtual machine had no failover, since `service set` demanded a mount.
+Only the chosen options below were built. The others were dropped on paper.
+
+## Optional units
+
+Leaving a unit out of the failure rule is not enough, since it can hold the till up in three more ways.
+
+| It could | So |
+|---|---|
+| Never finish starting | It is started last, and not waited for. `set` refuses it if a member is ordered after it, as every target is |
+| Never finish stopping | It has 10 s, and is killed. In a move that passes while the till still sells |
+| Restart the till by being added or removed | The runner takes up a new list, and a new check, under the running service |
+
+## Telling a hang from work
+
+A restart of a database that was only busy costs more than a late one, so every doubt gives the alarm alone.
+
+| Option | |
+|---|---|
+| Restart after so many failed tries | Kills a recovery, and a database that sells but has no free connection. A mistyped command would restart 300 depots for ever |
+| The same, once the check has passed in this run | Mends the first and the last |
+| And only if the volume takes no write | A camera's writes hide the hang. It is used without a mount, where a guest's writes pass no file |
+| And only if the units use little processor time | Needs a threshold, and takes a starved or waiting database for idle |
+| **And only if no thread is seen running or waiting for a disk, and the processes move no bytes** | Chosen. It is looked at every 2 s, and only while the check fails |
+
+The runner reports how long the check has failed, and how long the units have been still. `crates/service` decides, and starts the 60 s anew after any time in which
+the daemon or its disk was away. The price is that a unit that spins, or logs each failed try, is never restarted.
+An ordinary stop would wait for PostgreSQL's hour, so the order is a new one, `Abort`, which kills after 10 s.
+
+## No mount
+
+The runner cannot see a guest's connection, so it cannot see a fence either, and a fenced QEMU runs on. The daemon knows its holder: units that should have
+the volume open and do not are a hang. The volume must be set `exclusive`, since `auto` goes by its contents, and a partitioned disk would have no holder.
+
+## Beside 0.3.0
+
+Its notes and settings ignore unknown fields. A `null` for the mount would have made a note unreadable, and two linked nodes would have counted as apart, so the mount is empty
+beside a flag. `set` refuses the new options beside a daemon or runner of 0.3.0. Such settings are stored under another key, so an old runner that is started later refuses them too.
