@@ -76,6 +76,10 @@ def also_starting(depot, seller, unit):
     depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
 
 
+def await_second_volume(depot):
+    until("cams is connected", lambda: all("state: connected" in it.attempt("twinvol status cams").stdout for it in depot.guests))
+
+
 @contextmanager
 def second_volume(depot, seller, standby):
     """It is called cams."""
@@ -83,7 +87,7 @@ def second_volume(depot, seller, standby):
         --listen 0.0.0.0:7790 --peer {standby.name}.example:7790 --nbd unix:/run/twinvol/cams.sock >&2
         twinvol invite cams""")
     standby.run(f"twinvol join /var/lib/twinvol/cams {token}")
-    until("cams is connected", lambda: all("state: connected" in it.attempt("twinvol status cams").stdout for it in depot.guests))
+    await_second_volume(depot)
     yield
     remove = "twinvol service unset cams || true; systemctl disable --now twinvol@cams; rm -rf /var/lib/twinvol/cams /srv/cams; sync"
     depot.on_both(lambda it: it.run(remove))
@@ -322,7 +326,7 @@ def optional_unit(depot, seller, standby):
 def checked_unit(depot, seller, standby):
     """K39: a database that hangs is restarted, though a camera writes on. One that is busy or starts slowly is not."""
     text = r"""%i $HOME "a  b" `id` \n; #"""
-    ask = "/usr/lib/postgresql/15/bin/psql -X -h 127.0.0.1 -U postgres -c 'select 1'"
+    ask = f"/usr/lib/postgresql/15/bin/psql -X -h {ADDRESS} -U postgres -c 'select 1'"
     check = f"printf %s '{text}' >/run/checked.new; mv /run/checked.new /run/checked\ntest ! -e /run/refuses && {ask}"
     camera = "[Service]\nExecStart=sh -c 'while sleep 2; do dd if=/dev/zero of=/srv/depot/frame count=1 conv=fsync status=none; done'"
     write_units(depot, {"camera.service": camera})
@@ -332,10 +336,11 @@ def checked_unit(depot, seller, standby):
         until("both say so", lambda: all(("NOT_SERVING" in it) == is_raised for it in depot.on_both(depot.alarms)))
 
     def assert_is_left_alone(words):
-        await_alarm(True)
-        time.sleep(55)
+        time.sleep(90)
+        assert all("NOT_SERVING" in it for it in depot.on_both(depot.alarms))
         assert words in depot.status(standby)["service"]["reason"] and not depot.audited(seller, "fail")[failures:]
 
+    seller.run(ask)
     depot.on_both(lambda it: it.run(f"{SET} --optional camera --check {shlex.quote(check)}"))
     assert until("it has run", lambda: seller.attempt("cat /run/checked").stdout) == text
     time.sleep(10)
@@ -392,9 +397,10 @@ def virtual_machine(depot, seller, standby):
         return guest.run("pgrep qemu-system")
 
     with second_volume(depot, seller, standby), open(image) as sector:
-        seller.run("cat >/root/vm.img; truncate -s 1M /root/vm.img; twinvol import cams /root/vm.img --yes", stdin=sector)
+        seller.run("cat >/root/vm.img; truncate -s 128M /root/vm.img; twinvol import cams /root/vm.img --yes", stdin=sector)
         refused(seller, vm, "access=exclusive")
         depot.on_both(lambda it: it.run("twinvol set cams access=exclusive"))
+        await_second_volume(depot)
         for guest in (seller, standby):
             guest.run(f"{vm}; twinvol service start cams; sync")
         process = await_sales(seller)
@@ -406,9 +412,11 @@ def virtual_machine(depot, seller, standby):
         until("the standby says so", lambda: "no unit has the volume open" in standby.run("twinvol service status cams"))
         assert await_sales(seller) != process
         for target in (standby, seller):
+            await_second_volume(depot)
             seller.run(f"twinvol service move cams {target.name}")
             await_sales(target)
             depot.other(target).run("! pgrep qemu-system")
+        await_second_volume(depot)
         began = time.monotonic()
         seller.pull_plug()
         await_sales(standby)

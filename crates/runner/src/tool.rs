@@ -20,12 +20,20 @@ pub fn run<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> R
 /// An operator's command. It is one argument of `sh`, and passes through no unit file or other shell.
 pub(crate) fn shell(command: &str, limit: &str, is_called_off: &dyn Fn() -> bool) -> Result<()> {
     let arguments = ["--verbose", "--kill-after=5s", limit, "sh", "-c", "--", command];
-    finish(Command::new("timeout").args(arguments), is_called_off).map(drop)
+    finish_as("the command", Command::new("timeout").args(arguments), is_called_off).map(drop)
 }
 
 /// Like [`run`], but the program is told to end once it is called off.
 pub(crate) fn finish(command: &mut Command, is_called_off: &dyn Fn() -> bool) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
+    finish_as(&program, command, is_called_off)
+}
+
+fn finish_as(
+    program: &str,
+    command: &mut Command,
+    is_called_off: &dyn Fn() -> bool,
+) -> Result<String> {
     // A pipe would not end while a child that the program has left behind keeps it open.
     let file = || memfd_create("output", MemfdFlags::CLOEXEC).map(File::from);
     let (output, errors) = (file()?, file()?);
