@@ -42,4 +42,4 @@ So the worst phase got worse on a lived-in volume, although it improved on a fre
 That is the next thing to trace. Most of the gain in saturation is [polling](wake-ups.md), which doubles the cores.
 
 What limits the rest: under load a commit takes about 650 µs and the memo's save 570, and a write waits for about two of each. The log is not yet written ahead, and a write in a resync
-still has [four syncs](two-syncs-in-a-resync.md).
+then still had [four syncs](early-writes.md).

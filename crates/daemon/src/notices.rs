@@ -57,6 +57,9 @@ pub(super) fn describe(notice: &Notice) -> String {
             "put back {commits} commit(s) from the memo: this node stopped while writing them, or its \
              data disk has gone back; nothing was lost"
         ),
+        Notice::TakenBack { writes } => format!(
+            "the peer went down within {writes} write(s) that it never answered; this node has taken them back"
+        ),
         Notice::MetadataDamaged { blocks: 0, mended } => {
             format!("{mended} damaged block(s) of metadata have been rewritten; nothing was lost")
         }

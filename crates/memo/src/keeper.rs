@@ -83,6 +83,8 @@ pub struct Disk<'a> {
     pub is_promoted: bool,
     /// No write of this generation that the volume lacks was acknowledged, unless it has been made again.
     pub made_again: Option<twinvol_history::GenerationId>,
+    /// Of its replica.
+    pub unnamed: Option<crate::Unnamed>,
 }
 
 /// What operators must hear of.

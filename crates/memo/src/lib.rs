@@ -40,5 +40,5 @@ pub use self::format::{FORMAT, foreign_format, marked_as_old};
 pub use self::keeper::{Disk, Keeper, Keeping, Report};
 pub use self::loss::{Loss, LossId, LossNews, NotedLoss, WriteOff};
 pub use self::memo::{Cargo, Commit, Digest, Extent, Had, MAX_RELEASED, Memo, NotedCopy, Unsent};
-pub use self::peer::{Parting, PeerView};
+pub use self::peer::{Parting, PeerView, Unnamed};
 pub use self::sealed::{Key, Sealed};

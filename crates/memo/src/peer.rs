@@ -1,7 +1,7 @@
 //! The peer, as its hello shows it.
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::Tip;
+use twinvol_history::{History, Tip, WriteNumber};
 
 use crate::memo::Extent;
 
@@ -11,6 +11,7 @@ pub struct PeerView<'a> {
     /// Its replica of this node.
     pub replica: Option<&'a Tip>,
     pub replica_is_whole: bool,
+    pub unnamed: Option<Unnamed>,
     pub copies: &'a [Tip],
     /// Those of them of which it has every block.
     pub whole_copies: &'a [Tip],
@@ -45,6 +46,31 @@ impl<'a> PeerView<'a> {
         let whole_replica = self.replica.filter(|_| self.replica_is_whole);
         let vouched = Some(self.watermark).filter(|_| self.has_watermark);
         whole_replica.into_iter().chain(vouched).chain([self.tip])
+    }
+}
+
+/// So many `writes` have gone into a replica `after` that one, and their source has never said that it has
+/// named them. None was answered, and any start of the source may have dropped them.
+#[derive(Clone, Copy, Debug)]
+pub struct Unnamed {
+    pub after: WriteNumber,
+    pub writes: u64,
+}
+
+impl Unnamed {
+    pub(crate) fn first(self) -> WriteNumber {
+        Unnamed { writes: 1, ..self }.last()
+    }
+
+    pub fn last(self) -> WriteNumber {
+        WriteNumber { count: self.after.count.saturating_add(self.writes), ..self.after }
+    }
+
+    /// A source that `knows` all before them has not gone back for lacking these.
+    pub(crate) fn excuse(self, history: &History, knows: &mut Tip) {
+        if history.has(knows, self.after) {
+            knows.add(self.last());
+        }
     }
 }
 

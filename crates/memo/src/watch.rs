@@ -168,7 +168,11 @@ impl dyn Keeper {
             self.hear_peers_watermark(&lone, peer.one_disk_blocks);
         }
         let replica = self.replica_tip().filter(|_| !self.replica_is_whole());
-        let unsent = replica.map(|it| self.history().lacking(peer.tip, it)).unwrap_or_default();
+        let named = match self.disk().unnamed {
+            Some(unnamed) => replica.map(|it| self.history().without(it, [unnamed.first()])),
+            None => replica.cloned(),
+        };
+        let unsent = named.map(|it| self.history().lacking(peer.tip, &it)).unwrap_or_default();
         // A write cannot be shown to be gone if its generation, or a later one, has been forgotten.
         let news = self.history().beyond(peer.tip, &unsent).map(|(id, _)| id);
         let forgotten = news.filter(|&id| self.history().get(id).is_none()).max();

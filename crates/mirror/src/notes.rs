@@ -63,6 +63,8 @@ pub(super) const OLDER_BLOCKS: NoteKey = NoteKey(0, 138);
 pub(super) const CUT: NoteKey = NoteKey(0, 150);
 pub(super) const BASES: NoteKey = NoteKey(0, 151);
 pub(super) const COVERS: NoteKey = NoteKey(0, 152);
+/// See `log/early.rs`.
+pub(super) const EARLY: NoteKey = NoteKey(0, 171);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;

@@ -43,6 +43,7 @@ pub(crate) struct Fed<'a> {
     pub(crate) label: Option<Label>,
     pub(crate) change: &'a Change,
     pub(crate) keeps: bool,
+    pub(crate) is_early: bool,
 }
 
 pub(crate) struct Path<'a> {
@@ -67,11 +68,17 @@ impl<'a> Path<'a> {
     }
 
     /// The store has room for it.
-    pub(crate) fn follow(self, Fed { token, label, change, keeps }: Fed) -> Result<(), LinkLoss> {
+    pub(crate) fn follow(
+        self,
+        Fed { token, label, change, keeps, is_early }: Fed,
+    ) -> Result<(), LinkLoss> {
         let Path { writes, versions, out, hold, feeds, .. } = self;
         let feed = feeds.inbound.ok_or(LinkLoss::BadMessage)?;
         let own = token.filter(|_| keeps).map(|it| writes.own_part(versions, it, change));
         let in_volume = feed.apply(versions, change, own, token.is_some(), label)?;
+        if is_early {
+            feed.took_early(versions, change.blocks());
+        }
         if feeds.follows {
             hold.written_by(versions, token.and_then(|token| writes.forwarded_client(token)));
             if token.is_none() {

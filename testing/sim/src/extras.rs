@@ -31,6 +31,8 @@ pub enum Extra {
     TrailingMemo,
     /// A follower asks for the lead after a write or two.
     Leads,
+    /// Faults strike while a replica is ahead of its source.
+    EarlyWrites,
     /// With `--service`: faults that chance seldom combines, and a node must sell before all are mended.
     Combined,
 }

@@ -17,12 +17,12 @@
 //!
 //! A diverged pair has a feed each way, and neither follower switches.
 //!
-//! Until the switch, the leader sends a write only once it is durable there, and its memo knows of it. So a
-//! replica is never ahead of its source, and a crash of the source leaves nothing in it to account for. After
-//! the switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
-//! then confirms the write. The reply waits for both memos.
+//! After the switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
+//! then confirms the write. The reply waits for both memos. Before the switch, the follower's save must follow the
+//! leader's (`early`). The follower's own writes then come back only after that, and so do all to an earlier release.
 
 mod batching;
+mod early;
 mod inbound;
 mod marks;
 mod outbound;

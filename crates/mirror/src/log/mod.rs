@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `state` | The open batch, and how a turn closes it |
 //! | `progress`, `trails`, `receipts` | What each write adds to its commit: its number, its digest, and the peer's id for it |
+//! | `early` | The replica's last writes, which their source may yet drop |
 //! | `answers` | Which commits and saves a write waits for. The rules are in `durability` |
 //! | `naming`, `voucher` | What keeps a start from dropping a commit that has been spoken of |
 //! | `saving` | The memo's way into a commit, and then to the driver |
@@ -14,6 +15,7 @@
 //! A turn ends with these, in this order: [`Log::close_notes`], [`Log::poll`] and [`Log::next_save`].
 
 mod answers;
+mod early;
 mod naming;
 mod progress;
 mod receipts;
@@ -22,6 +24,7 @@ mod state;
 mod trails;
 mod voucher;
 
+pub(crate) use self::early::Early;
 #[cfg(test)]
 pub(crate) use self::progress::Mirrored;
 pub(crate) use self::progress::{Doubt, Finding, Progress, Replica, Step, blocks_of, first_beyond};

@@ -9,13 +9,14 @@ use twinvol_memo::{Digest, Key};
 use twinvol_store::disk::{Disk, Op, OpId, Outcome};
 use twinvol_store::{OpenError, Record, Recovered, Store, Ticket};
 
+use super::early::Early;
 use super::naming::Naming;
 use super::progress::{Progress, Step};
 use super::receipts::{Receipt, Receipts};
 use super::trails::{Trail, Trails};
 use crate::api::Config;
 use crate::durability::Saving;
-use crate::notes::{self, KEY, PROGRESS, RECEIPTS};
+use crate::notes::{self, EARLY, KEY, PROGRESS, RECEIPTS};
 
 /// With this many bytes of steps after it, the progress is saved whole again.
 const MAX_STEP_BYTES: usize = 16 << 10;
@@ -28,6 +29,7 @@ pub(crate) struct Log {
     step_bytes: usize,
     trails: Trails,
     receipts: Receipts,
+    early: Early,
     pub(super) saving: Saving,
     pub(super) naming: Naming,
     /// For the commits that the memo carries.
@@ -62,6 +64,7 @@ impl Log {
     ) -> Result<Log, OpenError> {
         let contents = &recovered.contents;
         let receipts = Receipts::from_bytes(contents.note(RECEIPTS)).ok_or(notes::DAMAGED)?;
+        let early = Early::from_bytes(contents.note(EARLY)).ok_or(notes::DAMAGED)?;
         let trails = Trails::load(contents, &progress.tip, config.pins_in_list)?;
         let key = Key::new(contents.note(KEY));
         Ok(Log {
@@ -71,6 +74,7 @@ impl Log {
             step_bytes: 0,
             trails,
             receipts,
+            early,
             saving: Saving::default(),
             naming: Naming::default(),
             key,
@@ -167,6 +171,14 @@ impl Log {
         self.trails.take_back(&mut self.store, &self.progress.tip, trail);
     }
 
+    /// That write has been taken back, with all later ones of its generation.
+    pub(crate) fn cut_trail_before(&mut self, write: WriteNumber) {
+        match self.trails.get(write.generation).and_then(|it| it.before(write.count)) {
+            Some(trail) => self.insert_trail(trail),
+            None => self.remove_trail(write.generation),
+        }
+    }
+
     pub(crate) fn remove_trail(&mut self, generation: GenerationId) {
         self.trails.remove(&mut self.store, generation);
     }
@@ -179,6 +191,14 @@ impl Log {
     /// See [`Trails::unpin`].
     pub(crate) fn unpin(&mut self, generation: GenerationId) {
         self.trails.unpin(&mut self.store, generation);
+    }
+
+    pub(crate) fn early(&self) -> &Early {
+        &self.early
+    }
+
+    pub(crate) fn early_mut(&mut self) -> &mut Early {
+        &mut self.early
     }
 
     pub(crate) fn receipts(&self) -> impl Iterator<Item = Receipt> {
@@ -199,6 +219,7 @@ impl Log {
     pub(crate) fn poll(&mut self, history: &History) -> impl Iterator<Item = (OpId, Op)> + use<'_> {
         self.trails.flush(&mut self.store, history);
         self.receipts.flush(&mut self.store);
+        self.early.flush(&mut self.store);
         // Whatever must be durable has made the batch urgent. A confirmation that is lost only
         // leaves more in doubt.
         match &mut self.steps {

@@ -40,6 +40,7 @@ fn hello() -> Hello {
             replica_is_whole: false,
             used_blocks: 37,
             import: Some(tip(9)),
+            unnamed: None,
             replicas_base: Some(tip(5)),
             spans: [(SpanNumber(7), Digest { hash: [8; 16].into(), is_in_hello: true })].into(),
         },

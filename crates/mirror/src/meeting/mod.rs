@@ -1,4 +1,4 @@
-//! A *meeting*: from a new link to a verdict. No block crosses the link before that.
+//! A *meeting*: from a new link to a verdict. No block crosses the link before that, but for `early`.
 //!
 //! Each node says `hello`, with its history (`generations`). From the peer's, it finds out what became of the writes
 //! that it had in flight (`settling`), and whether it has any that the peer lacks. It says that in its
@@ -8,6 +8,7 @@
 //! Each other file is one mechanism's part of the hello, with the code that builds it and reads it.
 
 mod copies;
+mod early;
 mod generations;
 #[cfg(test)]
 mod golden;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinvol_history::WriteNumber;
 use twinvol_store::Ticket;
 
+use super::early::TakingBack;
 use super::generations::{Spans, has_news};
 use super::hello::Hello;
 use super::met::{Met, Outcome};
@@ -38,6 +39,7 @@ pub(crate) struct Meeting {
     disowned: Option<Vec<WriteNumber>>,
     /// Once the two hellos' writes have been compared: until when to wait for the peer to number its anew.
     waits_until: Option<Duration>,
+    pub(crate) taking_back: TakingBack,
     standing: Option<Standing>,
     /// It waits until the losses that it has found are saved, and so are shown before anything is served.
     is_standing_sent: bool,
@@ -69,6 +71,7 @@ impl Meeting {
             has_answered: false,
             disowned: None,
             waits_until: None,
+            taking_back: TakingBack::default(),
             standing: None,
             is_standing_sent: false,
             peers_standing: None,
@@ -106,6 +109,7 @@ impl Meeting {
             self.poll(versions, out, hold, resync_limit)?;
         }
         match (message, &self.theirs, self.standing) {
+            (Message::Standing(_), ..) if self.taking_back.has_begun() => Ok(None),
             (Message::Hello(greeting), ..) if out.peer.is_none() => {
                 out.peer = Some(greeting.program);
                 self.theirs = out.protocol().map(|_| from_tagged(&greeting.hello)).transpose()?;
@@ -144,6 +148,10 @@ impl Meeting {
     ) -> Result<Option<Outcome>, LinkLoss> {
         if self.is_stuck(versions, out) {
             return Err(LinkLoss::Stuck);
+        }
+        self.taking_back.poll(versions, out, self.theirs.as_ref())?;
+        if self.taking_back.has_begun() {
+            return Ok(None);
         }
         if self.hello_at.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
             let program = Program::ours(&versions.config().release);
@@ -203,10 +211,14 @@ impl Meeting {
             }
             None => Duration::ZERO,
         };
-        if out.now < *self.waits_until.insert(waits_until)
-            || (self.ours.both_have_disks(theirs)
-                && !versions.prepare_to_settle(&theirs.volume.tip))
-        {
+        if out.now < *self.waits_until.insert(waits_until) {
+            return Ok(None);
+        }
+        self.taking_back.begin(versions, out, [&self.ours, theirs]);
+        if self.taking_back.has_begun() {
+            return self.poll(versions, out, hold, resync_limit);
+        }
+        if self.ours.both_have_disks(theirs) && !versions.prepare_to_settle(&theirs.volume.tip) {
             return Ok(None);
         }
         let hellos = Hellos::new(&self.ours, theirs)?;

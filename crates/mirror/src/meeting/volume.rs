@@ -1,11 +1,11 @@
 //! Which writes a node's volume and replica have.
 
 use minicbor::{Decode, Encode};
-use twinvol_history::Tip;
+use twinvol_history::{Tip, WriteNumber};
 
 use super::generations::{Digests, Spans};
 use crate::api::LinkLoss;
-use crate::versions::Versions;
+use crate::versions::{Unnamed, Versions};
 use crate::wire::twins::Generation;
 
 #[derive(Debug, Encode, Decode)]
@@ -31,6 +31,9 @@ pub(super) struct VolumePart {
     /// The volume that its last import made.
     #[n(8)]
     pub(super) import: Option<Tip>,
+    /// See [`Unnamed`].
+    #[n(9)]
+    pub(super) unnamed: Option<(WriteNumber, u64)>,
 }
 
 impl VolumePart {
@@ -39,12 +42,17 @@ impl VolumePart {
             generations: spans.ends(),
             spans: spans.digests(),
             import: versions.own_import(),
+            unnamed: versions.unnamed().map(|it| (it.after, it.writes)),
             tip: versions.tip().clone(),
             replica: versions.replica_tip().cloned(),
             replica_is_whole: versions.replica_is_whole(),
             replicas_base: versions.base_of_replicas_marks().cloned(),
             used_blocks: versions.store().used_bytes() / crate::BLOCK_BYTES as u64,
         }
+    }
+
+    pub(super) fn unnamed(&self) -> Option<Unnamed> {
+        self.unnamed.map(|(after, writes)| Unnamed { after, writes })
     }
 
     /// In either version.

@@ -72,8 +72,12 @@ impl Node {
                 (Job::Session(link, job), Phase::Session(session)) if link == parts.out.link => {
                     session.read_finished(parts, job, blocks, repaired);
                 }
+                (Job::Instead(link, lost), Phase::Meeting(meeting)) if link == parts.out.link => {
+                    meeting.taking_back.read(&parts.versions, *lost, blocks);
+                }
                 (
                     Job::Session(..)
+                    | Job::Instead(..)
                     | Job::Lend(..)
                     | Job::Retry
                     | Job::Unswept

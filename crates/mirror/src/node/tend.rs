@@ -99,7 +99,7 @@ impl Tending {
     pub(super) fn note_message(&mut self, message: &Message) {
         self.has_news |= !matches!(
             message,
-            Message::Ordered(Ordered::Write { .. })
+            Message::Ordered(Ordered::Write { .. } | Ordered::EarlyWrite { .. })
                 | Message::Feed(_)
                 | Message::Client(_)
                 | Message::Lease(_)

@@ -47,6 +47,7 @@ impl Keeper for Versions {
             seen_on_peer: self.seen_on_peer(),
             is_promoted: self.is_promoted(),
             made_again: ledger.made_again,
+            unnamed: self.unnamed(),
         }
     }
 

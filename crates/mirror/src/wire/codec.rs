@@ -18,9 +18,9 @@ impl Message {
                 span.body.data_mut().into_iter().for_each(visit)
             }
             Message::Client(ClientMessage::Data { parts, .. }) => parts.iter_mut().for_each(visit),
-            Message::Ordered(Ordered::Write { change: Some(change), .. }) => {
-                change.data_mut().for_each(visit)
-            }
+            Message::Ordered(
+                Ordered::Write { change: Some(change), .. } | Ordered::EarlyWrite { change, .. },
+            ) => change.data_mut().for_each(visit),
             Message::Resync(ResyncMessage::Batch(batch)) => {
                 batch.data.iter_mut().for_each(|(_, data)| visit(data))
             }

@@ -55,6 +55,9 @@ pub(crate) enum Ordered {
     AskToLead,
     /// The sender follows from here on.
     YieldsLead,
+    /// A write of the leader's own for the replica, which its start may drop until it has said
+    /// [`FeedMessage::Committed`] of it.
+    EarlyWrite { label: Label, change: Change },
 }
 
 /// Among the marks: from here on, the writes that the follower forwards come back to it.
@@ -111,7 +114,7 @@ pub(crate) enum FeedMessage {
     MarksReceived,
     /// From the follower: its disk has so many writes, and the start if none came before that.
     Durable(FeedPlace),
-    /// From the leader: its disk has so many writes.
+    /// From the leader: its disk has so many writes, and no start of it drops the early ones among them.
     Committed(FeedPlace),
     /// From the leader: its disk no longer has the marks that it handed over.
     HandedOver,

@@ -109,9 +109,15 @@ families! {
     #[serde(with = "tagged")] Generations(super::standing::Generations): one,
     #[serde(with = "tagged")] Surroundings(super::verify::SurroundingsMessage): several,
     #[serde(with = "tagged")] Bases(super::bases::BaseList): one,
+    Early(super::early::EarlyMessage): several,
 }
 
 impl Program {
+    pub(crate) fn takes_early_writes(&self) -> bool {
+        let number = OrderedDiscriminants::EarlyWrite as u8;
+        self.vocabulary.has(Kind { family: Family::Ordered as u8, number })
+    }
+
     pub(crate) fn ours(release: &str) -> Program {
         Program {
             release: release.to_owned(),

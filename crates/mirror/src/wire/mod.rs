@@ -13,6 +13,7 @@ mod client;
 mod codec;
 mod copies;
 mod decision;
+mod early;
 mod feed;
 mod forms;
 #[cfg(test)]
@@ -37,6 +38,7 @@ pub(crate) use self::basics::*;
 pub(crate) use self::client::*;
 pub(crate) use self::copies::*;
 pub(crate) use self::decision::*;
+pub(crate) use self::early::*;
 pub(crate) use self::feed::*;
 pub(crate) use self::forms::{from_tagged, to_tagged};
 pub(crate) use self::greeting::*;

@@ -109,6 +109,13 @@ impl Walk<'_> {
         self.nodes[node].reached(step, level, since, self.at).filter(|_| level > 0)
     }
 
+    /// When the writer's save ended, if it made one between these times. It tells of an early write only then.
+    fn named(&self, durable: Time, heard: Time) -> Option<Time> {
+        let (saved, save) = self.nodes[OWN].last(Step::Saved, heard)?;
+        let (_, earlier) = self.nodes[OWN].last(Step::SaveAsked, durable - 1)?;
+        (save > earlier).then_some(saved)
+    }
+
     /// The last thing that the node has learnt of the write, of the causes up to `most`.
     fn cause(&self, node: usize, most: Cause) -> (Time, Cause) {
         let (logged, commit) = self.logged[node].expect("the walk came here by way of it");
@@ -171,8 +178,9 @@ impl Walk<'_> {
             Cause::OtherDurable => {
                 let told = self.logged[1 - node]
                     .and_then(|it| self.reached(1 - node, Step::Durable, it.1));
-                self.back(node, Stage::Link, told.unwrap_or(at));
-                self.follow(1 - node, Cause::Durable, Stage::Peer);
+                let named = told.filter(|_| node == PEER).and_then(|it| self.named(it, at));
+                self.back(node, Stage::Link, named.or(told).unwrap_or(at));
+                self.follow(1 - node, named.map_or(Cause::Durable, |_| Cause::Saved), Stage::Peer);
             }
             Cause::OtherConfirmed => {
                 let told = self.reached(PEER, Step::Confirmed, place);

@@ -16,8 +16,13 @@ const INTERRUPTIONS: &[Act] =
     &[Act::Cut, Act::Cut, Act::CutOneWay, Act::Reset, Act::Kill, Act::PowerLoss, Act::Blackout];
 
 pub(super) fn is_one(act: Act) -> bool {
-    use Act::{BlindResync, CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
-    matches!(act, FlapInResync | CutDecision | LoseDisk | LateWrite | NoRoomToFetch | BlindResync)
+    use Act::{
+        BlindResync, CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch, RunAhead,
+    };
+    matches!(
+        act,
+        FlapInResync | CutDecision | LoseDisk | LateWrite | NoRoomToFetch | BlindResync | RunAhead
+    )
 }
 
 impl Schedule {
@@ -49,6 +54,62 @@ impl Schedule {
         }
         self.limit_resync(&[None]);
         self.world.heal_link();
+    }
+
+    /// A source goes down with writes that its replica may have first, and more goes wrong before they meet.
+    pub(super) fn run_ahead(&mut self) {
+        use Act::{
+            BackUpOrRestore, Blackout, BreakDisk, EmptyDisk, HangDisk, HangMemo, Kill, PowerLoss,
+        };
+        let source = self.begin();
+        let target = source.peer();
+        self.separate();
+        self.ask(source, WRITES, 1..4);
+        self.ask(target, WRITES, 0..2);
+        self.limit_resync(&[Some(0), Some(0), Some(8 << 10)]);
+        self.world.heal_link();
+        self.wait_until(|world| {
+            matches!(world.state(target), Some(State::Resyncing | State::Diverged))
+        });
+        self.wait_for(Duration::from_millis(100));
+        self.ask(source, WRITES, 1..3);
+        self.wait_until(|world| world.oracle.unanswered(source).is_none());
+        self.shelf[source].push(self.world.back_up(source));
+        self.maybe(&[(source, HangDisk), (source, HangMemo), (target, HangMemo)]);
+        self.ask(source, WRITES, 1..5);
+        self.ask(target, REQUESTS, 0..2);
+        if self.rng.u8(..4) == 0 {
+            self.limit_resync(&[None]);
+            self.act(Act::Resolve);
+        }
+        let most = pick(&mut self.rng, &[4, 12, 40]);
+        self.steps(0..most);
+        let fault = pick(&mut self.rng, &[PowerLoss, PowerLoss, Blackout, Kill, BreakDisk]);
+        self.inflict(fault, source);
+        self.maybe(&[
+            (source, BackUpOrRestore),
+            (source, EmptyDisk),
+            (target, PowerLoss),
+            (target, BreakDisk),
+        ]);
+        if self.rng.u8(..6) == 0 {
+            self.separate();
+            let side = pick(&mut self.rng, &[target, target, source]);
+            self.mend(Mend::Restart(side));
+            if let Some(copy) = self.listed_copy(side) {
+                self.world.start_command(side, Command::Promote { copy, force: self.rng.bool() });
+            }
+        }
+        self.limit_resync(&[None]);
+        self.world.heal_link();
+    }
+
+    /// One of these faults, in every other case.
+    fn maybe(&mut self, faults: &[(Side, Act)]) {
+        if self.rng.bool() {
+            let (side, fault) = pick(&mut self.rng, faults);
+            self.inflict(fault, side);
+        }
     }
 
     /// A disk fails reads for a while, just as its lone writes are being fetched.

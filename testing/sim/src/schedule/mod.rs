@@ -103,6 +103,7 @@ enum Act {
     LateWrite,
     CrashInBurst,
     BlindResync,
+    RunAhead,
 
     Hold(holds::HoldAct),
 
@@ -365,6 +366,9 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
     if has(Extra::Stretches) {
         acts.push((Act::BadStretch, rng.u32(3..=20)));
     }
+    if has(Extra::EarlyWrites) {
+        acts.push((Act::RunAhead, rng.u32(20..=100)));
+    }
     if has_snapshots {
         let weights = [(Act::Snapshot, 30), (Act::Release, 8), (Act::ReadImage, 30)];
         acts.extend(weights.map(|(act, most)| (act, rng.u32(1..=most))));
@@ -545,6 +549,7 @@ impl Schedule {
             Act::LateWrite => self.late_write(),
             Act::CrashInBurst => self.crash_in_burst(),
             Act::BlindResync => self.blind_resync(),
+            Act::RunAhead => self.run_ahead(),
             Act::RollBack => self.roll_back(),
             Act::Hold(act) => self.act_on_hold(act),
             _ => {

@@ -178,7 +178,7 @@ impl Schedule {
         }
     }
 
-    fn listed_copy(&mut self, side: Side) -> Option<CopyId> {
+    pub(super) fn listed_copy(&mut self, side: Side) -> Option<CopyId> {
         let copies = self.world.node(side)?.copies();
         let newest = copies.iter().rev().take(pick(&mut self.rng, &[1, 2, 6]));
         self.rng.choice(Vec::from_iter(newest.map(|copy| copy.id)))

@@ -70,6 +70,12 @@ impl Trail {
         Trail { first, digests, told: BTreeMap::new(), ..*self }
     }
 
+    /// Without the digests from `count` on, if any is left.
+    pub(super) fn before(&self, count: u64) -> Option<Trail> {
+        let digests = VecDeque::from_iter((self.first..count).map_while(|it| self.digest(it)));
+        (!digests.is_empty()).then(|| Trail { digests, told: BTreeMap::new(), ..*self })
+    }
+
     fn push(&mut self, digest: Digest) {
         if self.digests.len() == MAX_DIGESTS {
             self.digests.pop_front();
