@@ -12,6 +12,8 @@ use twinvol_mirror::{Asker, Node};
 use twinvol_service::runner::{Brief, Report};
 use twinvol_service::{Ask, Record, Refusal, Service, Status};
 
+/// A note counts its node's lone writes. So two nodes that both take some would answer each other in every turn.
+const BETWEEN_ANSWERS: Duration = Duration::from_millis(20);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ServiceCall {
@@ -30,6 +32,7 @@ pub(crate) struct ServiceDriver {
     service: Service,
     due: Duration,
     news: Option<u64>,
+    next_answer: Duration,
     operator: Option<Sender<Result<()>>>,
     runners: Vec<Sender<Brief>>,
     saves: OnCall<Save>,
@@ -53,7 +56,15 @@ impl ServiceDriver {
         let directory = directory.clone();
         let saves = OnCall::new(apart, "service", move |first, more| save(&directory, first, more));
         let service = Service::new(now, node, record, fastrand::u64(..));
-        ServiceDriver { service, due: now, news: None, operator: None, runners: Vec::new(), saves }
+        ServiceDriver {
+            service,
+            due: now,
+            news: None,
+            next_answer: now,
+            operator: None,
+            runners: Vec::new(),
+            saves,
+        }
     }
 
     pub(crate) fn take_call(&mut self, now: Duration, call: ServiceCall) {
@@ -80,7 +91,10 @@ impl ServiceDriver {
         node: &mut Node,
         hears_peer: impl FnOnce() -> bool,
     ) -> Duration {
-        if now >= self.due || self.news != node.service_news() {
+        if self.news != node.service_news() {
+            self.due = self.due.min(self.next_answer);
+        }
+        if now >= self.due {
             if hears_peer() {
                 self.service.hear_of_peer(now);
             }
@@ -98,7 +112,7 @@ impl ServiceDriver {
 
     fn poll(&mut self, now: Duration, node: &mut Node) {
         self.service.poll(now, node);
-        self.news = node.service_news();
+        (self.news, self.next_answer) = (node.service_news(), now + BETWEEN_ANSWERS);
         self.due = if self.service.is_set() { now + Service::INTERVAL } else { Duration::MAX };
         self.runners
             .drain(..)
