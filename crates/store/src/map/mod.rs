@@ -96,6 +96,16 @@ impl<'a> Map<'a> {
         })
     }
 
+    /// Has the first page from this block on read, for lookups that are to come. Returns the block at which it ends.
+    pub fn load_ahead(self, block: u32) -> u32 {
+        let segment = self.contents.directory.segment_of(block);
+        let Some(index) = segment.pages_of(&(block..u32::MAX)).next() else {
+            return segment.blocks.end;
+        };
+        self.cache.ask(segment, index, None);
+        segment.keys[index].end
+    }
+
     /// A view of each run, in order. All that are missing are loaded together.
     pub fn load_all(self, runs: impl IntoIterator<Item = Range<u32>>) -> Option<Vec<View<'a>>> {
         Vec::from_iter(runs.into_iter().map(|run| self.load(run))).into_iter().collect()
