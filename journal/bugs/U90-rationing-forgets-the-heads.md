@@ -24,7 +24,7 @@ and the seed decides how long before. Also, writes are not rationed between two 
 
 ## Fix
 
-The ration counts the heads. The debt between two visits was left, since the bound holds without that.
+The ration counts the heads. The debt between two visits was left at first. A later change of the pace met it again, as a stop of 27 ticks, so it is now forgiven.
 
 ## Tests
 

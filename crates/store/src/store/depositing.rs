@@ -30,7 +30,12 @@ impl Store {
             return false;
         }
         let may = self.contents.versions.is_whole(version)
-            && self.deposits.are_worth_it(version, block, &self.contents, &self.tuning.paging)
+            && self.deposits.are_worth_it(
+                (version, block),
+                self.sweep.pace.is_behind(),
+                &self.contents,
+                &self.tuning.paging,
+            )
             && !(self.space.is_tight() || self.is_short_of_space() || self.failure.is_some());
         self.deposits.has_ended = !may;
         may

@@ -12,9 +12,11 @@ use crate::contents::Contents;
 /// A crowd has so many times a segment's share.
 const FACTOR: u64 = 16;
 
+#[derive(Clone, Copy)]
 struct Crowd {
     end: u32,
-    /// Since its last turn.
+    /// The log's position at its last turn, and its writes from then on.
+    since: u64,
     writes: u64,
 }
 
@@ -22,8 +24,6 @@ struct Crowd {
 pub(super) struct Crowds {
     /// By their first blocks. No two overlap.
     all: BTreeMap<u32, Crowd>,
-    /// The round goes on from this block.
-    from: u32,
     /// The log before this position may share a zone with a write outside them.
     pub(super) mixed_until: u64,
     /// One such write in each zone counts for its segment, by the first block of that, until its visit.
@@ -56,32 +56,35 @@ impl Crowds {
         if is_crowded(*samples, lap / zone_blocks, contents) {
             // Visits move the segments' bounds, so a part of this one may be taken.
             let next_start = self.all.range(block..).next().map_or(u32::MAX, |it| *it.0);
-            let crowd = Crowd { end: segment.end.min(next_start), writes: 0 };
+            let crowd = Crowd { end: segment.end.min(next_start), since: at, writes: 0 };
             self.all.insert(segment.start.max(last_end), crowd);
         }
     }
 
-    /// The first block of the one whose turn it is.
+    /// The first block of the one that has waited longest for its turn.
     pub(super) fn next(&self) -> Option<u32> {
-        self.all.range(self.from..).chain(&self.all).next().map(|it| *it.0)
+        self.all.iter().min_by_key(|it| it.1.since).map(|it| *it.0)
     }
 
-    /// Any visit ends the crowds that it covers.
-    pub(super) fn forget(&mut self, blocks: &Range<u32>) {
+    /// These blocks are visited, for whatever reason, with the log `at` this position. That is the turn of each
+    /// crowd among them which has waited `long_enough`, and ends it unless it is still busy. Returns how many had one.
+    pub(super) fn visited(
+        &mut self,
+        blocks: &Range<u32>,
+        (at, long_enough): (u64, u64),
+        contents: &Contents,
+    ) -> usize {
         self.samples.extract_if(blocks.clone(), |_, _| true).for_each(drop);
-        let last = self.all.extract_if(blocks.clone(), |_, _| true).last();
-        self.all.extend(last.filter(|it| it.1.end > blocks.end).map(|it| (blocks.end, it.1)));
-    }
-
-    /// Whether that one should stay for another round of so many blocks.
-    pub(super) fn is_still_busy(&self, first: u32, round: u64, contents: &Contents) -> bool {
-        is_crowded(self.all[&first].writes, round, contents)
-    }
-
-    /// The crowd that starts these blocks has had its turn.
-    pub(super) fn pass(&mut self, blocks: Range<u32>, stays: bool) {
-        self.forget(&blocks);
-        self.from = blocks.end;
-        self.all.extend(stays.then_some((blocks.start, Crowd { end: blocks.end, writes: 0 })));
+        let is_due = |_: &u32, it: &mut Crowd| at.saturating_sub(it.since) >= long_enough;
+        let due = Vec::from_iter(self.all.extract_if(blocks.clone(), is_due));
+        for &(first, crowd) in &due {
+            if is_crowded(crowd.writes, at.saturating_sub(crowd.since), contents) {
+                let end = crowd.end.min(blocks.end);
+                self.all.insert(first, Crowd { end, since: at, writes: 0 });
+            }
+            // Its segment has been split.
+            self.all.extend((crowd.end > blocks.end).then_some((blocks.end, crowd)));
+        }
+        due.len()
     }
 }

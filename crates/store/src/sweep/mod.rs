@@ -206,6 +206,9 @@ impl Sweep {
         if let Some(visit) = merging.filter(|_| !self.awaits_growth) {
             visit.merge(rows, parts.contents, (parts.space, parts.deposits), parts.paging)?;
         }
+        if self.outputs().all(|it| !it.is_moving() && it.next_piece().is_none()) {
+            self.pace.forgive_debt();
+        }
         self.place(parts);
         Ok(self.write(parts))
     }
@@ -285,24 +288,30 @@ impl Sweep {
         visit.blocks.end = visit.next;
         let mut ended = self.end(visit);
         ended.swept.taken.add(&slots);
+        // Segments that a fetch adds ahead of the cursor must not make its lap longer.
+        if ended.old[0].blocks.end > self.cursor {
+            self.pace.credit += ended.swept.segments.len().saturating_sub(ended.old.len()) as f64;
+        }
         Some((ended, entered.finish()))
     }
 
     fn visit_crowds(&mut self, parts: &mut Parts) {
         let Contents { directory, recent, .. } = parts.contents;
-        if let Some((first, stays)) = self.pace.due_crowd(parts.contents)
-            && let segment = directory.segment_of(first)
-            && (!recent.has_puts_before(parts.cut().at, segment.blocks.clone())
-                || self.begin(segment, parts).is_some())
-        {
-            self.pace.pass_crowd(first..segment.blocks.end, stays);
+        let Some(segment) = self.pace.due_crowd().map(|it| directory.segment_of(it)) else {
+            return;
+        };
+        let has_puts = recent.has_puts_before(parts.cut().at, segment.blocks.clone());
+        if !has_puts || self.may_begin(segment, parts) {
+            self.pace.visited(&segment.blocks, true, parts.contents);
+            has_puts.then(|| self.begin(segment, parts));
         }
     }
 
     fn move_cursor(&mut self, parts: &mut Parts) {
         let Contents { directory, recent, .. } = parts.contents;
+        let runs_ahead = self.is_hurried() || self.pace.must_run_ahead();
         for _ in 0..MOST_PASSED {
-            if self.pace.credit < 1.0 && !(self.is_hurried() && self.passed < directory.len()) {
+            if self.pace.credit < 1.0 && !(runs_ahead && self.passed < directory.len()) {
                 return;
             }
             let segment = directory.segment_of(self.cursor);
@@ -389,7 +398,7 @@ impl Sweep {
         if matches!(visit.stage, Stage::Reading) {
             parts.io.gather(Reader::Segments(id), visit.addresses(parts.contents));
         }
-        self.pace.crowds.forget(&visit.blocks);
+        self.pace.visited(&visit.blocks, false, parts.contents);
         Some(self.visits.entry(id).or_insert(visit).blocks.end)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::rig::{Rig, data};
 use crate::disk::File;
-use crate::{Geometry, Mark, Room, Tuning};
+use crate::{Geometry, Mark, Record, Room, Set, SetOp, Tuning};
 
 const ALL: Range<u32> = 0..1 << 20;
 const TICK: Duration = Duration::from_millis(10);
@@ -82,6 +82,30 @@ fn a_log_that_cannot_grow_stops_no_sales_whichever_blocks_they_write() {
         rig.rng.seed(seed);
         let stop = longest_stop(&sales_after_a_burst(&mut rig, BURST_TICKS));
         assert!(stop <= 10, "none for {stop} ticks with seed {seed}");
+    }
+}
+
+/// U310. The fetch adds segments ahead of the cursor, and most of the sales lie in the one that it has yet to reach.
+#[test]
+fn a_fetch_into_an_empty_map_does_not_let_a_log_that_cannot_grow_run_short() {
+    let mut tuning = store_with_log_of(6000).tuning;
+    (tuning.paging.burst, tuning.paging.visit_moves) = (10 * BURST_TICKS * TICK, 2048);
+    let mut rig = Rig::new(ALL.end, tuning);
+    let replica = rig.store.branch(rig.store.contents().volume());
+    let mut missing = ALL.step_by(16);
+    let blocks = missing.clone().collect();
+    rig.store.log(Record::Edit { set: Set::Missing(replica), op: SetOp::Union, blocks });
+    while missing.len() > 0 {
+        for _ in 0..SALES_PER_TICK {
+            assert!(rig.store.room(1) == Room::Yes || rig.has_room(1));
+            rig.store.write(replica, rig.rng.u32(ALL) | 1, data(1), Mark::Common);
+        }
+        if rig.store.room(32) == Room::Yes {
+            rig.store.deposit(replica, missing.by_ref().take(32).map(|it| (it, data(2))).collect());
+        }
+        rig.tick_on_slow_disk(TICK, 2 * SWEPT_PER_TICK, |it| _ = it.store.settle_deposits());
+        let has_begun = missing.len() < 59_000;
+        assert!(!(has_begun && rig.store.sweep.pace.is_pressed()), "{} to go", missing.len());
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::rig::{Rig, data};
-use crate::{Geometry, Mark, Room, Tuning};
+use crate::{Geometry, Mark, Record, Room, Set, SetOp, Tuning};
 
 const ALL: Range<u32> = 0..160_000;
 const BUSY: Range<u32> = 9000..9380;
@@ -53,7 +53,7 @@ impl LivedIn {
             rig.store.write(rig.store.contents().volume(), block, data(self.ticks), Mark::Common);
             self.written.insert(block, self.ticks);
         }
-        rig.tick_on_slow_disk(TICK, self.reads_per_tick, |_| {});
+        rig.tick_on_slow_disk(TICK, self.reads_per_tick, |it| _ = it.store.settle_deposits());
     }
 
     fn scattered_puts(&self) -> usize {
@@ -70,6 +70,23 @@ fn a_busy_part_does_not_drive_the_sweep_through_older_writes_but_those_go_in_the
     assert!(store.scattered_puts() > backlog / 3, "{} of {backlog}", store.scattered_puts());
     (0..2 * LOG_BLOCKS).for_each(|_| store.tick(8, BUSY));
     assert_eq!(store.scattered_puts(), 0);
+}
+
+/// Each deposit has a visit come by, which used to make the part pass for an ordinary one.
+#[test]
+fn a_fetch_of_the_busy_part_does_not_drive_the_sweep_through_older_writes() {
+    let mut store = LivedIn::new();
+    store.reads_per_tick = 12;
+    let (backlog, volume) = (store.scattered_puts(), store.rig.store.contents().volume());
+    let (replica, blocks) = (store.rig.store.branch(volume), BUSY.into());
+    store.rig.store.log(Record::Edit { set: Set::Missing(replica), op: SetOp::Union, blocks });
+    (0..100).for_each(|_| store.tick(8, BUSY));
+    for index in 0..32 {
+        store.rig.store.deposit(replica, vec![(BUSY.start + index * 97 % 380, data(0))]);
+        (0..5).for_each(|_| store.tick(8, BUSY));
+    }
+    assert!(store.rig.store.contents().set(Set::Missing(replica)).len() < 360);
+    assert!(store.scattered_puts() > backlog / 3, "{} of {backlog}", store.scattered_puts());
 }
 
 /// U14. The log cannot hold what a burst's time brings, on top of its lap.

@@ -1,0 +1,3 @@
+# The tail of a fetch
+
+## The cursor's lap
