@@ -44,7 +44,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use twinvol_host::directory::Directory;
-use twinvol_host::system::memory::Allocator;
+use twinvol_host::system::memory::{Allocator, SmallStart};
 use twinvol_host::system::service::{Supervisor, advice, locate, owner};
 use twinvol_mirror::Refusal;
 
@@ -54,12 +54,16 @@ use self::commands::{Cli, Command};
 static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
+    let small_start = SmallStart::begin();
     let command = match Cli::try_parse().map(|cli| cli.command) {
         Ok(Command::Health(node)) => return health::check(&node.directory()),
         Ok(command) => command,
         Err(usage) => return health::bad_usage(&usage).unwrap_or_else(|| usage.exit()),
     };
     let is_daemon = matches!(command, Command::Serve(_));
+    if !is_daemon {
+        small_start.end();
+    }
     let outcome = run(command);
     twinvol_host::log::flush();
     let Err(error) = outcome else { exit(0) };

@@ -23,7 +23,7 @@ pub fn stay_out_of_writeback() {
     mapped_files().iter().for_each(Mapping::lock);
 }
 
-/// A node needs a third of the code that it has used only for its start. What it uses from now on is
+/// A node needs 2 MiB of the code that it has used only for its start. What it uses from now on is
 /// found in the page cache, and locked again.
 pub fn let_go_of_the_starts_code() {
     mapped_files().iter().filter(|it| it.is_code).for_each(Mapping::let_go);
@@ -67,6 +67,25 @@ pub(super) fn mapped_files() -> Vec<Mapping> {
         Some(Mapping { start: start?, bytes: end? - start?, is_code: rest.starts_with("r-xp") })
     };
     maps.lines().filter(|line| line.contains(" /")).filter_map(parse).collect()
+}
+
+/// Reading the command line would take three huge pages, and a node would keep the 4 MiB of them that nothing
+/// uses. So this comes first in `main`.
+pub struct SmallStart {
+    had_huge_pages: bool,
+}
+
+impl SmallStart {
+    pub fn begin() -> SmallStart {
+        let had_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        SmallStart { had_huge_pages }
+    }
+
+    /// For every command but the daemon, and for the programs that it runs.
+    pub fn end(self) {
+        let _ = rustix::thread::disable_transparent_huge_pages(!self.had_huge_pages);
+    }
 }
 
 /// For a node that has work. Huge pages would take a small one from 8 MiB to 38.
