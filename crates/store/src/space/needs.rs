@@ -33,6 +33,8 @@ pub(crate) struct Need {
     /// If it cannot have this much, the disk is full.
     pub(crate) least: u64,
     pub(crate) wanted: u64,
+    /// If it has that, it now grows by so much all the same.
+    pub(crate) stock: u64,
     /// What it grows by at least, and what as a rule.
     pub(crate) steps: [u64; 2],
     /// It gives back what it has beyond this: if another pool is refused, and otherwise.
@@ -55,7 +57,7 @@ pub(crate) fn checkpoint(contents: &Contents, current: &Checkpoint, tuning: &Tun
     // A file system puts a step of the twin right after that of the file, so a block is one step from its twin.
     let apart = if contents.twins == Twins::None { 0 } else { contents.geometry().zone_blocks };
     let step = (least / 16).max(apart.into());
-    Need { least, wanted: least, steps: [1, step], most: [u64::MAX; 2] }
+    Need { least, wanted: least, stock: 0, steps: [1, step], most: [u64::MAX; 2] }
 }
 
 /// The cells that the sweep may need if so many more blocks are written. One change can split a segment.
@@ -75,7 +77,7 @@ pub(crate) fn cells(blocks: u64, awaited: u64, contents: &Contents, tuning: &Tun
     let for_trims = if contents.versions.others.is_empty() { 0 } else { segments };
     let step = CELLS_IN_TRANSIT + segments / 16;
     let wanted = least + for_trims + step;
-    Need { least, wanted, steps: [1, step], most: [wanted, 2 * (wanted + segments)] }
+    Need { least, wanted, stock: 0, steps: [1, step], most: [wanted, 2 * (wanted + segments)] }
 }
 
 /// `puts` is the most that the recent changes have had of late.
@@ -87,6 +89,7 @@ pub(crate) fn slots(blocks: u64, puts: u64, contents: &Contents, tuning: &Tuning
     Need {
         least,
         wanted,
+        stock: 0,
         steps: [least_step.min(contents.geometry().zone_blocks.into()), step],
         most: [least + least_step, wanted.max(puts) + 2 * step],
     }

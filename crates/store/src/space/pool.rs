@@ -154,7 +154,7 @@ impl Pool {
             self.refused = self.refused.map(|_| now + RETRY_AFTER);
             Some(((need.least - available).max(need.steps[0]), true))
         } else {
-            None
+            (need.stock > 0).then_some((need.stock, false))
         }
     }
 

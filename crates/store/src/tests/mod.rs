@@ -19,6 +19,7 @@ mod rig;
 mod space;
 mod sparse;
 mod starts;
+mod stock;
 mod strangers;
 mod stretches;
 mod sweeping;
