@@ -2,9 +2,11 @@
 //!
 //! Both of a server's disks forget what was not flushed, and its client dies with it.
 
+use twinvol_drill::disk::{Disk, FileSystem, Unflushed};
 use twinvol_rig::nbd::Client;
 use twinvol_rig::{PATIENCE, Side};
 
+use crate::failed_disk::with_data_in;
 use crate::support::*;
 
 use Server::{First, Second};
@@ -179,5 +181,33 @@ fn power_losses_need_no_operator_on_a_shared_volume_with_clients_on_both_nodes()
             eprintln!("{first:?} is the first in {story:?}");
             play(&pair, first, story, Cut::Never, &mut record);
         }
+    }
+}
+
+/// A commit and its echo may share one flush. That does not cover the new extent which XFS needs for the echo.
+#[test]
+fn an_answered_commit_has_its_echo_after_a_power_loss_even_beside_a_snapshot() {
+    wait_for_turn();
+    for (file_system, reflink) in [(FileSystem::Ext4, "never"), (FileSystem::Xfs, "always")] {
+        let scratch = tempfile::tempdir().unwrap();
+        let [root, image] = ["disk", "image"].map(|it| scratch.path().join(it));
+        let disk = Disk::with(file_system, &root, image).unwrap();
+        let pair = with_data_in(depot(), Side::A, &root.join("data"));
+        tool("sync", &["--file-system", text(&root)]);
+        pair.a.wait_until("it has twins", PATIENCE, |status| status["store_format"] == 8);
+        let [log, twin, copy] = ["data/log", "data/log-twin", "copy"].map(|it| root.join(it));
+        let (mut client, sale) = (pair.a.client(), [0x5a; 4096]);
+        (0..10).for_each(|_| client.write(0, &[1; 4096]).unwrap());
+        tool("cp", &[&format!("--reflink={reflink}"), text(&twin), text(&copy)]);
+        tool("sync", &["--file-system", text(&root)]);
+
+        client.write(0, &sale).unwrap();
+        disk.lose_power(Unflushed::AllLost, &mut fastrand::Rng::with_seed(0));
+        pair.a.kill();
+        disk.power_on().unwrap();
+        let [log, twin] = [log, twin].map(|it| std::fs::read(it).unwrap());
+        let blocks = Vec::from_iter(log.chunks(sale.len()));
+        let head = blocks[blocks.iter().position(|it| *it == sale).unwrap() - 2];
+        assert!(twin.chunks(sale.len()).any(|it| it == head), "no echo on {file_system:?}");
     }
 }

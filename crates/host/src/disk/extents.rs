@@ -47,10 +47,19 @@ struct Map {
 }
 
 /// Bytes of a file that lie in one piece, from there on.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Placed {
     pub(super) bytes: Range<u64>,
     pub(super) on_device: u64,
+}
+
+/// All of a file's extents, with their flags.
+pub(super) type Layout = Vec<(Placed, u32)>;
+
+pub(super) fn layout(file: &File) -> io::Result<Layout> {
+    let mut found = Vec::new();
+    walk(file, 0..u64::MAX, |it, flags| found.push((it, flags)))?;
+    Ok(found)
 }
 
 /// In order, and joined where they touch.

@@ -106,6 +106,13 @@ impl Job {
         self.is_durable_write() && File::LOGS.contains(&self.file) && self.log_writer == 0
     }
 
+    /// Whoever runs it makes it durable.
+    pub(super) fn make_plain(&mut self) {
+        if let Action::Write { flags, .. } = &mut self.action {
+            *flags = ReadWriteFlags::empty();
+        }
+    }
+
     pub(super) fn is_sync(&self) -> bool {
         matches!(self.action, Action::Sync)
     }
