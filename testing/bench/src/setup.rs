@@ -288,6 +288,10 @@ impl Depot {
         self.reach("diverged", load);
         let is_whole = |node: &Node| {
             let status = node.status();
+            // A node may leave a slow peer meanwhile. The caller counts that.
+            if status["state"] == "separated" {
+                return false;
+            }
             assert!(status["state"] == "diverged", "waiting for a replica, but it is {status}");
             ["missing_blocks", "resync_remaining_blocks"].iter().all(|field| status[field] == 0)
         };

@@ -49,6 +49,7 @@ pub(crate) const CRASH_EXTRA: Measure = Lower("extra resync after a crash, MiB")
 pub(crate) const RESUME_EXTRA: Measure = Lower("extra resync after a crash halfway, MiB");
 pub(crate) const IDLE_RESYNC: Measure = Higher("idle resync, MiB/s");
 pub(crate) const FALSE_SPLITS: Measure = Lower("false splits beside a resync");
+pub(crate) const DIVERGED_SPLITS: Measure = Lower("false splits in a divergence");
 
 /// How long after a node has noticed a fault its backlog still counts towards the fault.
 const AFTERMATH: Duration = Duration::from_millis(500);
@@ -253,12 +254,14 @@ impl Cycle<'_> {
         self.phases.begin(BOTH_WRITE);
         let rival = self.spec.start(&Endpoint::volume_of(self.peer))?;
         sleep(self.args.phase);
+        let separations = self.separations();
         self.phases.begin(FETCH);
         self.meet(|| self.depot.pair.link().heal());
         self.depot.reach_whole_replicas(Some(&self.load));
         self.phases.begin(DIVERGED);
         sleep(self.args.phase);
         let record = rival.finish()?;
+        sheet.key(DIVERGED_SPLITS, (self.separations() - separations) as f64);
 
         let moved = self.depot.moved_bytes();
         let asked_at = self.phases.begin(RESOLVE);

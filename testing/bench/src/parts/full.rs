@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use twinvol_rig::{Node, PATIENCE, Side, join};
 
-use super::cycle::RESOLVE_MOVED;
+use super::cycle::{DIVERGED_SPLITS, RESOLVE_MOVED};
 use super::phase;
 use crate::forged::{FULL_SPLIT_BLOCKS, on_both};
 use crate::load::{Action, Endpoint, Pattern, Record, Spec, Tag, check, now, scatter};
@@ -225,6 +225,7 @@ fn both_wrote(args: &Args, depot: &Depot, power: &Power, sheet: &mut Sheet) -> R
     let compared_at = now();
     depot.reach_whole_replicas(Some(&load));
     let (moved, whole_at) = (depot.moved_bytes(), now());
+    sheet.key(DIVERGED_SPLITS, depot.pair.a.count("separations_total") as f64);
     depot.resolve(Side::A);
     let resolved_at = now();
     depot.reach("connected", Some(&load));
