@@ -61,7 +61,7 @@ Going back to one between such a power loss and the next meeting gave a false re
 
 ## What it gains
 
-Switches in one build, `--fresh --dir-b /dev/shm cycle --traffic database --phase 2 --split 2`, in turns on an idle 32-core AMD EPYC virtual machine.
+[Switches](../experiments/syncs-in-a-row.patch) in one build, from before the meeting sent blocks: `--fresh --dir-b /dev/shm cycle --traffic database --phase 2 --split 2`, in turns on an idle 32-core AMD EPYC virtual machine.
 The figures are the pages' p50 / p99 in ms, each the median of three runs, with the worst p99. Node b has no disk to wait for, so these runs spare a only one of its three syncs.
 
 | | Connected | Resync | Fetching the replicas | Diverged |
@@ -78,13 +78,16 @@ The two huge figures are one run, in which the whole fetch and divergence had a 
 ## The wait for the sync before
 
 A write waits for about 1.5 commits and 1.4 saves, since each runs back to back. **Overlap does not shorten that.** The disk serves its requests in order, and a flush waits for all before it. So a second commit or save
-only moves the wait from the node's queue into the disk's. A save already begins as its commit ends, whenever the peer is the quicker.
+only moves the wait from the node's queue into the disk's. In a level pair whose peer is the quicker, a save already begins as its commit ends: a trace showed 2,194 commits and 2,026 saves a second,
+and under 100 µs of waiting for the save before. In a divergence a save takes as long as a commit, and that wait was about 500 µs. Both traces were made on a busy machine.
+
+So what is left is the length of a commit and a save, and the loops' work. A pair with a real disk on each side was not timed.
 
 | Not built | Why |
 |---|---|
 | Each node saves without waiting for the other's commit | Its watermark would have a write that the peer may lack. That is [K1](bugs/K01-a-rollback-hides-the-last-sale.md) or a false loss |
 | Commits and saves in strict rounds | [Tried](rounds.md): 55% slower |
-| Each memo carries its commit | It makes two syncs safe, but only up to 32 KiB. A database's commit at the peak has about 100 |
+| Each memo carries its commit | It makes two syncs safe, but only up to 32 KiB. A database's commit at the peak has about 60 |
 | T keeps early writes apart from the replica | S's watermark may have them, so the meeting would still have to decide. And each write would need three records |
 | Early writes through the node that is behind | They go into its volume too. They still take four syncs, and hold up the source's writes behind them |
 
@@ -97,6 +100,7 @@ only moves the wait from the node's queue into the disk's. A save already begins
 
 ## How it was checked
 
-- 5,400 schedules of all six kinds with `--with trims,early-writes`, and the incidents in `early.rs`.
-- Twelve planted bugs, one for each rule and its parts.
+- 2,400 schedules of all six kinds with `--with trims,early-writes`, after 3,500 on the first design, and the incidents in `early.rs`.
+- Eleven planted bugs, which the incidents find. A twelfth let other messages follow an early write, and nothing found it, nor did 600 schedules.
+  By reading, the source itself holds back each message that could do harm. So that rule stays as a second guard, and the bug was taken out.
 - An independent check with real daemons: 34 aimed cases, and 42 random rounds with 248 power losses and about 90 take-backs. It found only the first wrong guess.
