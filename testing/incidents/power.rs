@@ -184,7 +184,6 @@ fn power_losses_need_no_operator_on_a_shared_volume_with_clients_on_both_nodes()
     }
 }
 
-/// A commit and its echo may share one flush. That does not cover the new extent which XFS needs for the echo.
 #[test]
 fn an_answered_commit_has_its_echo_after_a_power_loss_even_beside_a_snapshot() {
     wait_for_turn();
