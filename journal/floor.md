@@ -41,5 +41,5 @@ The earlier commit's host was busy in its runs 1 and 3, so only run 2 is clean, 
 So the worst phase got worse on a lived-in volume, although it improved on a fresh one. The base, the deposits and the new pacer all changed the fetch, and were not timed apart there.
 That is the next thing to trace. Most of the gain in saturation is [polling](wake-ups.md), which doubles the cores.
 
-What limits the rest: under load a commit takes about 650 µs and the memo's save 570, and a write waits for about two of each. The log is not yet written ahead, and a write in a resync
+What limits the rest: under load a commit takes about 650 µs and the memo's save 570, and a write waits for about two of each. The log was not yet [written ahead](commit-and-save.md#the-stock), and a write in a resync
 then still had [four syncs](early-writes.md).

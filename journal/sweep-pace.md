@@ -38,7 +38,7 @@ It was not run on real daemons. A distant disk with a cache has a quick read now
 **A wrong guess:** that the log ran short after 20 s, and that the cursor then raced at a depth of 128. No run had any pressure.
 The rule that came of it was kept, since its model does run short without it. The crowds' lag and round now shrink to the log's leeway. In the runs above that left about 450 MiB more headroom, and made no difference to latency that they can show.
 
-## Not built: a log that is written ahead and kept
+## Not built then: a log that is written ahead and kept
 
 A lived-in log is written and kept already, since its least length is 1/128 of the data. A fresh volume's is not, and the peak needs 3 GB of it.
-To write that ahead breaks the 32 MiB of a new node. To keep it after a burst breaks the promise that space comes back.
+To write that ahead breaks the 32 MiB of a new node. To keep it after a burst breaks the promise that space comes back. It now [goes by the data](commit-and-save.md#the-stock).
