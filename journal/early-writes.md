@@ -100,7 +100,7 @@ So what is left is the length of a commit and a save, and the loops' work. A pai
 
 ## How it was checked
 
-- 2,400 schedules of all six kinds with `--with trims,early-writes`, after 3,500 on the first design, and the incidents in `early.rs`.
+- 2,400 schedules of all six kinds with `--with trims,early-writes`, after 3,500 on the first design, 2,100 with other extras, and the incidents in `early.rs`.
 - Eleven planted bugs, which the incidents find. A twelfth let other messages follow an early write, and nothing found it, nor did 600 schedules.
   By reading, the source itself holds back each message that could do harm. So that rule stays as a second guard, and the bug was taken out.
 - An independent check with real daemons: 34 aimed cases, and 42 random rounds with 248 power losses and about 90 take-backs. It found only the first wrong guess.
