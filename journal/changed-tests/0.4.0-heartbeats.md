@@ -1,4 +1,4 @@
-# Changed tests of 0.4.0: five that failed when heartbeats moved
+# Changed tests of 0.4.0: those that failed when heartbeats moved
 
 All are in the simulator, and had passed by the luck of their seeds.
 
@@ -36,3 +36,8 @@ Each failed only with the short or the shipped patience. The shares are of runs 
 | `unseen::a_write_that_the_memo_holds_up_for_long_fails_though_its_client_still_waits` | 196 and 194 of 200 | It took the guest's first write to have arrived after 58 ms, but a rare delay is up to 100. That write, whose client still waits, then rightly lands last | It waits until that has arrived. It passed 100 of 100 |
 
 Somebody else checked these three. The last two are as strict. The longer mean of the first would have hidden a change of the lead that came one round late, so the test now demands that change before it measures.
+
+## No seed is excused any more
+
+`KNOWN` in `random.rs` excused two schedules that met K43, and demanded that they do. Both now keep every promise, as do the others of their test, so the list is gone.
+The limit itself is still there, and no fixed seed meets it. Which of that day's changes of timing moved them was not traced.
