@@ -17,6 +17,7 @@ With `$TWINVOL_TRACE`, the event loop records each level of the write path as it
 - **Histograms for each stage were the other choice.** They cannot say what the slowest 1% waited for, and would count both of two commits that run side by side.
 - **The core only answers questions** (`Node::levels`), so it has no clock and no new state but one place in the feed.
 - **A wrong first try:** every unbroken run of long turns counted as computing. On a busy loop that swallowed whole waits for the disk. It is now one turn, or two, and still an upper bound.
+- **It costs** 0.1 to 1.0 µs of the loop's 34 for each write, in three alternate runs at 15,000/s, and nothing that showed in the latency.
 
 Below, "typical" is the mean of the writes between the 45th and 55th percentiles. "Disk" is commits and saves on either node, with the waits for earlier ones.
 
@@ -37,8 +38,9 @@ It has no flush, and so shows the product's own limits, and not a disk's. The cr
 | Its fetch, with a crash of both; 5% | **285** | 93 | a: 190; 258; 280. b: 168; 269; 285 | 9.8; 28 | link 3.6, computing 3.6, disk 2.0, client 0.6 | 33: **link 21**, computing 6, disk 5, client 1 |
 | That fetch on another machine; 21% | 447 | 93 | a: 210; 385; 420. b: 270; 430; 447 | 17; 169 | link 6.3, computing 6.2, disk 3.5, client 1.1 | 215: computing 61, queue 58, link 38, client 34, disk 25 |
 
-The flat-out split has 512 writes in flight, and its latencies are of its second half. In a fetch only a has a client. The queue is the wait for room in the log.
-A node admits 2,048 writes, so a queue of 250 ms is a ration of 8,000 a second, and the rest pile up in the client as a backlog.
+The flat-out split has 512 writes in flight, and its latencies are of its second half. In a fetch only a has a client. The queue is the wait to be logged.
+A node admits 4,096 writes of four connections, and the rest pile up in the client as a backlog. These runs cannot tell the sweep's ration from a loop that is full, except where the loop was mostly idle.
+I first took every queue for the ration. A probe in the store then showed a long one with no refusal at all, and a loop at 99%, so the table now has the loop's share during each write.
 
 The last run read back all 147 million blocks of the volume and the copy on both nodes, and all were right. Its peak memory was 367 MiB.
 The other two were stopped while reading back, after 13 and 17 million right blocks of one node.
@@ -59,8 +61,8 @@ which takes 52 s. In a fetch each disk must also write as much, beside the same 
 126,600 writes/s. A write's limit is two durable writes in series, 0.3 ms. The floor itself, on one real disk there, had 2.5 ms at 15,000/s, and a p99 of 5.1.
 
 **Why the last were last.** No phase has a long tail: the last tenth of the blocks takes 4 to 11% of the time, and the two nodes end within 6%. The machines are busy, and what is busy is each node's one event loop.
-The slowest writes wait for others. In a resync or a fetch they stand behind its bytes in the one TCP stream, since that link has no delay of its own. In a split they wait for the sweep.
-The paced split's whole tail is one spell of ten seconds in which the host took a third of the time: the sweep fell behind, and rationed the clients.
+The slowest writes wait for others. In a resync or a fetch they stand behind its bytes in the one TCP stream, since that link has no delay of its own. In a split they wait to be logged.
+The paced split's whole tail is one spell of ten seconds in which the host took a third of the time, and the node fell behind.
 
 ## The largest runs on a real disk
 
@@ -69,7 +71,7 @@ The same machines have 24 GB of disk. Node a was on that, b on 16 GB of tmpfs, a
 | Phase | Took, s | Limit, s | Half; 90%; all, s | p50; p99, ms | The typical write, ms | The slowest 1%, ms |
 |---|---|---|---|---|---|---|
 | Split of 2.7 million | 180 | | | 3.7; 34 | disk 2.6, computing 0.6, client 0.5 | 49: disk 27, computing 12, client 10 |
-| Its resync | **191** | 8 | 148; 186; 191 | 5.2; 211 | disk 3.0, computing 1.5, client 0.6, link 0.2 | 278: **room in b's log 106**, leaving b 76, queue 67 |
+| Its resync | **191** | 8 | 148; 186; 191 | 5.2; 211 | disk 3.0, computing 1.5, client 0.6, link 0.2 | 278: **b's queue 106**, leaving b 76, queue 67 |
 | Split of 1.3 million a side, after a crash | 47 | | | 17; 4,574 | disk 10, computing 5, client 2 | 4,622: **backlog** behind a queue of 281 |
 | Its fetch | **104** | 7 | a: 50; 76; 84. b: 64; 98; 104 | 29; 4,313 | computing 15, disk 7, link 5, client 2 | 4,374: backlog behind a queue of 215 |
 
@@ -84,11 +86,11 @@ Each store here was filling most of a small disk, which caps the log. The same r
 |---|---|---|---|---|---|---|
 | Connected | 120 | | 4.7; 22 | disk 2.2, computing 1.2, link 0.9 | 26: disk 10, computing 6, link 5, client 4 | 78; 93; 85% |
 | Separated | 119 | | 2.6; 9.8 | disk 1.8, computing 0.5 | 12: disk 8, computing 3 | 75; 94; 86% |
-| Resync | 5.8 | 3.8; 5.3; 5.8 | 13; 34 | disk 5.3, computing 4.4, link 2.5 | 55: **room in b's log 32**, computing 10, disk 8 | 88; 90; 91% |
+| Resync | 5.8 | 3.8; 5.3; 5.8 | 13; 34 | disk 5.3, computing 4.4, link 2.5 | 55: **b's queue 32**, computing 10, disk 8 | 88; 90; 91% |
 | Fetch | 13.4 | 5.8; 12.2; 13.3 | 46; **663** | computing 13, link 12, disk 11, client 7 | 674: **backlog** behind a queue of 156 | 92; 86; 82% |
 | Diverged | 60 | | 8.8; 25 | disk 3.6, computing 3.3, link 1.5 | 30: link 11, computing 10, disk 8 | 88; 91; 92% |
 
-On a real disk, commits and saves each run back to back, so a write pays for about one and a half of each. After a minute of writing on both sides the fetch rations sales, which phases of four seconds never showed.
+On a real disk, commits and saves each run back to back, so a write pays for about one and a half of each. After a minute of writing on both sides the fetch falls behind the sales, which phases of four seconds never showed.
 
 ## Two machines
 
@@ -116,7 +118,7 @@ The floor ran minutes after twinvol, and the hosts' load changed meanwhile. No p
 
 - **A lone write pays one round trip more,** as the floor's does, on the first pair. On the second it paid four, which was not traced.
 - **A database's 145 MB/s does not fit a link of this width.** That is the network's limit.
-- **With slow wake-ups the sweep, and not the disk or the link, rations the clients.** On the first pair that happened even while separated: 10,000 writes/s, with the disk at 190 MB/s, where fio does 70,000 random writes a second.
+- **With slow wake-ups a node falls behind, though neither its disk nor the link is full.** On the first pair that happened even while separated, with the loop 64% busy, which points to the sweep. The disk was at 190 MB/s, where fio does 70,000 random writes a second.
   The resync then takes every write for late, and stays at 3 MiB/s until the load ends.
 
 ## What did not work
@@ -124,5 +126,6 @@ The floor ran minutes after twinvol, and the hosts' load changed meanwhile. No p
 - **`full --power --compact` is too slow for the full size.** Its disk is ext4 on a loop device on FUSE, which serves one request at a time. Once the sweep began it took 4,000 to 8,000 writes/s, and was stopped at 3 million blocks.
   A million blocks on one side, with both power losses, read back right. That resync took 813 s, beside a load that the disk could not carry.
   It also could not run its second case, since the daemons were started in the first one's mount namespace. That is fixed.
+- **The benchmark aborted when a pair split in a divergence's fetch,** which may have been [the panic whose message was lost](floor.md#the-round). It now counts those, and keeps any message in `failure.txt`.
 - **zram** would have held compressible blocks on a real block device, but these machines do not allow one to be made.
 - **Reading back in the load's order** loads a page of the map for each block, and did 40,000 a second. It now goes in the order of the blocks.

@@ -149,6 +149,13 @@ impl NodeTrace {
         }
     }
 
+    pub(super) fn time_in_turns(&self, during: Range<Time>) -> Time {
+        let later = self.between(Step::Turn, during.start, Time::MAX).iter();
+        let turns = later.map(|&(end, took)| end - Time::from(took)..end);
+        let turns = turns.take_while(|it| it.start < during.end);
+        turns.map(|it| it.end.min(during.end) - it.start.max(during.start)).sum()
+    }
+
     /// Since when the loop had been at work by `at`: in that turn, and in a long one just before, unless it `looks_often`.
     pub(super) fn busy_since(&self, at: Time, looks_often: bool) -> Time {
         let turns = &self.steps[Step::Turn as usize];

@@ -71,6 +71,7 @@ impl Traces {
     fn report_writes(&self, writes: &[Timed], row: &str, sheet: &mut Sheet) {
         let nodes = self.0.each_ref().map(|it| &it.1);
         let (mut sums, mut disks, mut count) = (path::Times::default(), [0.0; 2], 0.0);
+        let mut loops = [0.0; 2];
         let sample = writes.iter().step_by(writes.len().div_ceil(MOST_EXPLAINED).max(1));
         for timed in sample.clone() {
             let [due, sent, ended] = [timed.due, timed.sent, timed.ended].map(time_of);
@@ -82,6 +83,9 @@ impl Traces {
                 let kib = [Step::DiskWritten, Step::DiskRead].map(|it| node.growth(it, &during));
                 *disk += mb_per_second(kib.iter().sum(), &during);
             }
+            for (busy, node) in loops.iter_mut().zip(nodes) {
+                *busy += node.time_in_turns(sent..ended) as f64 / (ended - sent).max(1) as f64;
+            }
             count += 1.0;
         }
         if count > 0.0 {
@@ -92,6 +96,8 @@ impl Traces {
             }
             sheet.put(row, Lower("disk MB/s meanwhile"), (disks[0] / count).round());
             sheet.put(row, Lower("peer's MB/s"), (disks[1] / count).round());
+            sheet.put(row, Lower("loop % meanwhile"), (100.0 * loops[0] / count).round());
+            sheet.put(row, Lower("peer's loop %"), (100.0 * loops[1] / count).round());
             sheet.put(row, Higher("% traced"), (100.0 * count / sample.len() as f64).round());
         }
     }
@@ -113,7 +119,7 @@ fn report_node(trace: &NodeTrace, mut during: Range<Time>, row: &str, sheet: &mu
     let length = (during.end - during.start) as f64;
     let mut put = |name, value: f64| sheet.put(row, Lower(name), value);
     let percent = |time: Time| (100.0 * time as f64 / length).round();
-    put("loop busy %", percent(turns.iter().map(|it| Time::from(it.1)).sum()));
+    put("loop busy %", percent(trace.time_in_turns(during.clone())));
     put("longest turn, ms", f64::from(longest) / 1e6);
     put("disk busy %", percent(trace.time_ahead(Step::DiskOps, None, &during)));
     put("committing %", percent(trace.time_ahead(Step::Closed, Some(Step::Durable), &during)));

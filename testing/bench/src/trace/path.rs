@@ -11,7 +11,7 @@ pub(super) enum Stage {
     Client,
     /// It has been sent, and the node has not taken it.
     Socket,
-    /// It waits for room in the log, or for a read of its edges.
+    /// It waits to be logged: for room, for a read of its edges, or behind more writes than a turn takes.
     Queue,
     /// Either loop is at work, in the turn that ends a stage or a long one before it. The stage may have ended during that, so this is the most.
     Computing,
