@@ -1,6 +1,6 @@
 # The reproductions of 0.3.0's bugs, run again
 
-The scripts that found the T and U numbers ran once against 4b159328, on a busy machine. 67 of 96 found nothing. 25 need guests, and were skipped. T22's was left out, since it needs 25 GiB of disk.
+The scripts that found the T and U numbers ran once against 4b159328, on a busy machine. 67 of 96 found nothing. 25 were skipped for lack of guests. The first three below are [outdated](checks-0.4.0-promises.md#the-earlier-bugs-scripts), as before. T22's was left out, since it needs 25 GiB of disk.
 
 | The others | Outcome |
 |---|---|
