@@ -31,6 +31,7 @@ A restart of a database that was only busy costs more than a late one, so every 
 The runner reports how long the check has failed, and how long the units have been still. `crates/service` decides, and starts the 60 s anew after any time in which
 the daemon or its disk was away. The price is that a unit that spins, or logs each failed try, is never restarted.
 An ordinary stop would wait for PostgreSQL's hour, so the order is a new one, `Abort`, which kills after 10 s.
+At first an operator who answered the alarm with a `move` got the ordinary stop, which kept the abort from coming. A move of still units is now an abort too.
 
 ## No mount
 

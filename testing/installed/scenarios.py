@@ -364,6 +364,10 @@ def checked_unit(depot, seller, standby):
     assert "its units have hung" in failure[0]["reason"], failure
     assert depot.settle()[0] is seller
     print(f"  {failure[0]['reason']}; no sale for {depot.till.longest_gap(began):.2f} s")
+    seller.run(f"rm /run/checked; until test -e /run/checked; do sleep 1; done; sleep 8; systemctl kill -s STOP {DATABASE}")
+    await_alarm(True)
+    standby.run(f"timeout 100 twinvol service move depot {standby.name}")
+    assert depot.settle()[0] is standby and len(depot.audited(seller, "fail")) == failures + 1
     depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
 
 

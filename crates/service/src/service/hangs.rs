@@ -18,6 +18,8 @@ const CHECK_ALARM: Duration = Duration::from_secs(30);
 const UNOPENED_ALARM: Duration = Duration::from_secs(4);
 /// It leaves room for two tries of the check.
 const HUNG: Duration = Duration::from_secs(60);
+/// This is enough once an operator wants them stopped anyway.
+const SEEMS_HUNG: Duration = Duration::from_secs(20);
 
 impl Service {
     /// `was_away`: this daemon has stood still. `was_written`: the volume has changed since the last turn.
@@ -49,14 +51,21 @@ impl Service {
         Some(format!("the check {what}: {}", check.complaint))
     }
 
+    /// Its symptom, if it has lasted so long.
+    fn hang(&self, time: Duration) -> Option<String> {
+        let is_hung = self.now >= self.opened_at + time
+            || (self.now >= self.excused_at + time
+                && self.failed_check().is_some_and(|it| it.has_passed && it.idle >= time));
+        self.unanswered().filter(|_| is_hung && self.stage() == Stage::Running)
+    }
+
+    /// Whoever answers the alarm with a move must not wait for systemd's limit, which may be an hour.
+    pub(super) fn would_not_stop(&self) -> bool {
+        self.hang(SEEMS_HUNG).is_some()
+    }
+
     pub(super) fn end_hang(&mut self) {
-        let is_hung = self.now >= self.opened_at + HUNG
-            || (self.now >= self.excused_at + HUNG
-                && self.failed_check().is_some_and(|it| it.has_passed && it.idle >= HUNG));
-        let Some(symptom) = self.unanswered().filter(|_| is_hung && self.stage() == Stage::Running)
-        else {
-            return;
-        };
+        let Some(symptom) = self.hang(HUNG) else { return };
         let reason = format!("its units have hung for {} s, and {symptom}", HUNG.as_secs());
         self.count_failure(self.now, reason.clone());
         self.record.stop = Some(Act::Service { asker: None, step: ServiceStep::Fail, reason });

@@ -166,6 +166,7 @@ impl Service {
                 return self
                     .fail_request("another machine has the address too; take it from that first");
             }
+            Stage::Running if self.would_not_stop() => Task::Abort,
             Stage::Running => Task::Yield,
             Stage::Starting if self.runner.as_ref().is_some_and(|it| it.served >= SLOW_START) => {
                 Task::Halt

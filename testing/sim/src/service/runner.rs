@@ -20,7 +20,7 @@ pub struct Ailments {
     pub start_recovers: bool,
     pub optional_unit_fails: bool,
     pub check_fails: bool,
-    /// It runs, and does nothing at all. A restart ends that.
+    /// It runs, and neither works nor stops until it is killed.
     pub unit_hangs: bool,
     pub mount_is_busy: bool,
     /// Its card on the tills' network has no link.
@@ -146,6 +146,7 @@ impl Runner {
             Stage::Starting | Stage::Running => {
                 (self.report.stage, self.has_address) = (Stage::Running, true)
             }
+            Stage::Stopping if ailments.unit_hangs => {}
             Stage::Stopping if self.may_refuse && ailments.mount_is_busy => {
                 self.report.stage = Stage::Running;
                 self.report.trouble = Some("the mount is busy".into());
