@@ -38,6 +38,18 @@ At first an operator who answered the alarm with a `move` got the ordinary stop,
 The runner cannot see a guest's connection, so it cannot see a fence either, and a fenced QEMU runs on. The daemon knows its holder: units that should have
 the volume open and do not are a hang. The volume must be set `exclusive`, since `auto` goes by its contents, and a partitioned disk would have no holder.
 
+## Measured
+
+These are single runs of the installed scenarios, on emulated guests of a busy host.
+
+| | |
+|---|---|
+| A camera that crashes at each of its 12 starts in two minutes | The till kept its connection. Its longest gap was 1.8 s |
+| PostgreSQL is stopped by a signal, beside a camera that writes; two runs | The alarm came after 33 and 34 s. No sale for 82 and 86 s |
+| The seller of a virtual machine loses power, with `--takeover 30s` | The guest sold again after 38 s. It is a boot sector under real QEMU, so a real system's boot comes on top |
+
+The first scenario's own check was wrong, since it lacked a password. That gave the alarm "has not passed since the start", and stopped nothing.
+
 ## Beside 0.3.0
 
 Its notes and settings ignore unknown fields. A `null` for the mount would have made a note unreadable, and two linked nodes would have counted as apart, so the mount is empty
