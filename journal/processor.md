@@ -54,7 +54,7 @@ A profile in the repository would spare the first build. But its names depend on
 
 | Change | By itself |
 |---|---|
-| **Pings get rarer on a sound link** ([U340](bugs/U340-a-slow-disk-takes-the-processors.md)) | By the rule, a wait of 340 ms has 12 pings where it had 85. A link's first lost packet shows 4 ms later |
+| **Pings get rarer on a sound link** ([U340](bugs/U340-a-slow-disk-takes-the-processors.md)) | By the rule, a wait of 340 ms has 11 pings where it had 85. A link's first lost packet shows 4 ms later |
 | **A heartbeat follows a write,** if it is half due | Cold turns for each write: 2.55 to 2.06. Some of them become warm ones |
 | **No event for room in a socket that was not full** | One turn less for each write |
 | **An idle node's tidy** makes no status, and after 8 s gives memory back only every 8 s | It took about 0.5 ms a second. The gain was not measured: the runs above end too soon |
