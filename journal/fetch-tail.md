@@ -18,7 +18,7 @@ A lived-in database's worst phase was the fetch of a divergence's replicas, with
 | **Looking ahead in the map** | A miss looked up 512 pages and decoded them. That made 14 turns of 1 to 5 ms in a rejoin of 2.7 s, on the busy machine | Twice a batch's blocks in pages, all the time, and none decoded. Not timed |
 | **A long fetch meets a checkpoint** | The fetch lasted 4 to 6 s, and each side's load doubles for 2 s in 8 | The second change halves its length |
 
-Idle, in the order run. The first run of *before* timed out, since its forging took 95 s. *Crowds* has the first and the fourth change, and *both* also the second, without its exception. The others came later.
+Idle, in the order run. All had four syncs in a row. The first run of *before* timed out, since its forging took 95 s. *Crowds* has the first and the fourth change, and *both* also the second, without its exception. The others came later.
 
 | | Resync: p99, ms | Fetch: s | p50, ms | p99 | Depth: median; most | Diverged: p50 | p99 | Depth | Rejoin: p99 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -45,6 +45,21 @@ connected and the sweep idle, so some are the machine's. On the busy one, b's tm
 The first is kept, since it needs to know no cause. With real daemons, 800,000 blocks and 5 GiB of room on the busy machine, the log ran short again and again before, with arrears of under a half.
 Afterwards it did so once, as the pair worked off a backlog at twice the rate.
 
+## What a slower pace would buy
+
+With all of that and three syncs in a row, on the idle machine: fresh volumes, a on the disk and b on tmpfs, `--split 6 --phase 2.5`. The bounds took turns, twice. Each cell has both runs.
+
+| The bound | Resync: s | p99, ms | Fetch: s | p99 | Rejoin: p99 | Diverged, with no fetch |
+|---|---|---|---|---|---|---|
+| **3 ms, or a quarter above the usual** | 2.6; 0.8 | 7.9; 5.2 | 24.9; 1.7 | 618; 12.8 | 48; 8.3 | 32; 3.9 |
+| 2 ms, or the usual | 2.8; 2.3 | 5.4; 4.4 | 4.5; 3.4 | 8.2; 7.2 | 4.8; 4.9 | 6.8; 4.2 |
+| None is met: one batch, and the least share | 3.8; 3.4 | 4.5; 4.3 | 4.2; 4.5 | 7.2; 5.5 | 4.1; 5.0 | 5.8; 6.3 |
+
+In the first run the machine's cores waited 20 s for its host, and in the others 0.2 at most. So the shipped bound has one clean run, and the table decides little.
+The lower bound about meets 5 ms in a resync and a rejoin, at three times the length. **No pace meets it in the fetch.** It was not taken: on a disk that misses the bound by itself it would hold every resync near its least share, and no long split has been run with it.
+
+That first run also shows a gap. While the writes queued for the starved event loop, the bound followed them up to 98 ms, and the window grew to 153 lots.
+
 ## Wrong guesses
 
 - **That a crowd's end was the cause.** Any visit ended a crowd, so its writes passed for scattered and drove the cursor. That is so in the model, but a real crowd is found again within 16 zones. The cursor's visits fell by only a fifth.
@@ -53,9 +68,9 @@ Afterwards it did so once, as the pair worked off a backlog at twice the rate.
 
 ## What stands in the way
 
-- **A diverged pair without any fetch has a median of 4 to 5 ms,** with four syncs in a row, on the idle machine. At its slowest pace a resync's slowest write of each 15 ms took about as long. No pace can give a p99 of 5 then, and the pacer keeps the window at 3 to 5 lots. That is why getting level takes 0.2 of a short split.
+- **A diverged pair with no fetch at all has a p99 of 4 to 7 ms,** and the least share of a fetch adds about 1.
 - **The sweep has the disk nearly all the time.** A divergence logs 290 MB/s on each node. That machine's disk leaves the crowds 1.5 GB of log, so their round is 5 s, and moves 20,000 to 30,000 blocks a second. A whole log of 30 GB would allow 10 s.
-- **The event loop.** On cores of half the speed it is 99% busy in a divergence, and writes queue for hundreds of milliseconds with the sweep idle. Its profile is flat: the checksums lead, with 5%.
+- **The event loop.** On the busy machine it is 99% busy in a divergence, and writes queue for hundreds of milliseconds with the sweep idle. That is no rationing: in a run with a p99 of 779 ms, the store never made a write wait. Its profile is flat: the checksums lead, with 5%.
 
 ## Not built
 
