@@ -62,6 +62,7 @@ That first run also shows a gap. While the writes queued for the starved event l
 
 ## Wrong guesses
 
+- **That the service could hear every note 20 ms late.** A `service stop` straight after a move was then refused as busy, 6 times in 60. Only a diverged pair waits now, and that was 0 in 120.
 - **That a crowd's end was the cause.** Any visit ended a crowd, so its writes passed for scattered and drove the cursor. That is so in the model, but a real crowd is found again within 16 zones. The cursor's visits fell by only a fifth.
 - **Letting the sweep yield to a burst for as long as half the free log lasted.** A round of the crowds frees nothing until its end, so the log then ran short, and writes waited 1 s. The yield ends as early as it did, and only the depth rises later.
 - **Stalls of exactly 4 ms** on the busy machine were the scheduler's tick. And a pace that never left its trickle was the budget that all pairs on a machine share.

@@ -8,11 +8,11 @@ use twinvol_admin::report::health::{self, Finding};
 use twinvol_host::directory::Directory;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::on_call::OnCall;
-use twinvol_mirror::{Asker, Node};
+use twinvol_mirror::{Asker, Node, State};
 use twinvol_service::runner::{Brief, Report};
 use twinvol_service::{Ask, Record, Refusal, Service, Status};
 
-/// A note counts its node's lone writes. So two nodes that both take some would answer each other in every turn.
+/// A note counts its node's lone writes. So two diverged nodes that both take some would answer each other in every turn.
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(20);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
@@ -112,7 +112,8 @@ impl ServiceDriver {
 
     fn poll(&mut self, now: Duration, node: &mut Node) {
         self.service.poll(now, node);
-        (self.news, self.next_answer) = (node.service_news(), now + BETWEEN_ANSWERS);
+        let pause = if node.state() == State::Diverged { BETWEEN_ANSWERS } else { Duration::ZERO };
+        (self.news, self.next_answer) = (node.service_news(), now + pause);
         self.due = if self.service.is_set() { now + Service::INTERVAL } else { Duration::MAX };
         self.runners
             .drain(..)
