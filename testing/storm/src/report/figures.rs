@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::{Pair, Spread, Storm, duration, mib, stalls, table};
 use crate::histogram::Fine;
-use crate::meter::Use;
-use crate::outcome::{Cost, Figures, Slot};
+use crate::meter::{Counter, Use};
+use crate::outcome::{Cost, Figures, Outcome, Slot};
 use crate::plan::Rates;
 
 pub(super) fn tables(storm: &Storm) -> String {
@@ -59,21 +59,26 @@ fn events(storm: &Storm) -> String {
 }
 
 fn latency(storm: &Storm) -> String {
-    let row = |name: &str, of: fn(&Figures) -> &Fine| {
-        let whole = storm.latency(of);
-        let each = Spread::of_pairs(&storm.pairs, |pair| pair.latency(of).percentile(99));
+    let row_of = |is_wanted: fn(&Pair) -> bool, name: &str, of: fn(&Figures) -> &Fine| {
+        let pairs = || storm.pairs.iter().filter(move |pair| is_wanted(pair));
+        let whole = Fine::sum(pairs().flat_map(|pair| pair.nodes).map(|node| of(&node.figures)));
+        let each = Spread::of_pairs(pairs(), |pair| pair.latency(of).percentile(99));
         let [p50, p99, max, median] =
             [whole.percentile(50), whole.percentile(99), whole.max_seconds(), each.median()]
                 .map(duration);
         let worst = format!("{}, {}", duration(each.max()), each.whose_max());
         [name.to_owned(), whole.count().to_string(), p50, p99, max, median, worst]
     };
+    let row = |name, of| row_of(|_| true, name, of);
+    let uncut = |name, of| row_of(|pair| !pair.role.is_cut, name, of);
     let rows = [
         row("before the storm", |it| &it.calm),
         row("in the pair's own resyncs", |it| &it.resyncing),
         row("within 2 s of a heal", |it| &it.after_heals),
         row("all that waited out no cut", |it| &it.unheld),
         row("all, with the cuts' stalls", |it| &it.all),
+        uncut("not cut: before the storm", |it| &it.calm),
+        uncut("not cut: within 2 s of the others' heal", |it| &it.after_heals),
     ];
     table(["Writes", "count", "p50", "p99", "max", "median pair's p99", "worst pair's p99"], rows)
 }
@@ -186,6 +191,32 @@ fn machines(storm: &Storm) -> String {
     let head =
         ["Median (most)", "machine's CPU", "machine's memory", "node's CPU", "node's memory"];
     table(head, [("before the storm", &timeline.calm), ("in the storm", &timeline.storm)].map(row))
+}
+
+/// Under load. The splits are those of its uncut pairs.
+pub(super) fn machines_csv(storm: &Storm) -> String {
+    let mut metered =
+        Vec::from_iter(storm.outcomes.iter().filter(|it| !it.figures.machine.is_empty()));
+    metered.sort_by_key(|it| it.machine);
+    let line = |first: &Outcome| {
+        let its = first.figures.machine.during(&storm.timeline.load);
+        let nodes = storm.nodes().filter(|it| it.machine == first.machine);
+        let partings = Vec::from_iter(nodes.flat_map(|it| &it.figures.partings));
+        let alone = partings.iter().map(|it| it.span.end.min(storm.timeline.end) - it.span.start);
+        format!(
+            "{},{:.0},{:.0},{:.0},{:.1},{},{:.0}\n",
+            first.machine,
+            its.busy_percent(),
+            its.share(Counter::Stolen) * 100.0,
+            its.per_second(Counter::DiskBusyMillis) / 10.0,
+            first.figures.testimony.median_round_trip * 1e3,
+            partings.len(),
+            alone.fold(0.0, |sum, it| sum + it),
+        )
+    };
+    "machine,cpu_percent,withheld_percent,disk_busy_percent,round_trip_ms,splits,alone_s\n"
+        .to_owned()
+        + &String::from_iter(metered.into_iter().map(line))
 }
 
 pub(super) fn pairs_csv(storm: &Storm) -> String {

@@ -124,10 +124,6 @@ impl<'a> Storm<'a> {
         self.nodes().map(|node| of(&node.figures)).sum()
     }
 
-    fn latency(&self, of: fn(&Figures) -> &Fine) -> Fine {
-        Fine::sum(self.nodes().map(|node| of(&node.figures)))
-    }
-
     fn writes_per_second(&self) -> f64 {
         self.pairs.iter().map(|pair| pair.writes_per_second(&self.timeline)).sum()
     }
@@ -278,6 +274,8 @@ pub(crate) fn publish(outcomes: &[Outcome], surveys: &[Survey], out: &Path) -> R
         [storm.unchecked.clone(), examples, splits, waits, silent].concat().join("\n"),
     )?;
     fs::write(out.join("pairs.csv"), figures::pairs_csv(&storm))?;
+    fs::write(out.join("machines.csv"), figures::machines_csv(&storm))?;
+    fs::write(out.join("surveys.csv"), office::csv(&storm))?;
     fs::write(out.join("stalls.csv"), stalls::csv(&storm))?;
     fs::write(out.join("storm.svg"), plot::over_time(&storm).to_string())?;
     eprintln!("The report, the plot and a line for each pair are in {}.", out.display());

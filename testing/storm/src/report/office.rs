@@ -6,6 +6,11 @@ use crate::office::Survey;
 /// The clocks of two machines differ by less.
 const SLACK_SECONDS: f64 = 0.1;
 
+pub(super) fn csv(storm: &Storm) -> String {
+    let line = |it: &Survey| format!("{:.1},{:.2},{}\n", it.at, it.seconds, it.silent.len());
+    "at_s,seconds,silent_nodes\n".to_owned() + &String::from_iter(storm.surveys.iter().map(line))
+}
+
 /// A line for each node that was running, and yet gave this survey no status.
 pub(super) fn unanswered(storm: &Storm, survey: &Survey) -> Vec<String> {
     let (from, until) = (survey.at - SLACK_SECONDS, survey.at + survey.seconds + SLACK_SECONDS);

@@ -163,6 +163,7 @@ fn tail(storm: &Storm, flaps: &[Flap]) -> String {
 fn last(storm: &Storm, flaps: &[Flap]) -> String {
     let mut last = Vec::from_iter(flaps.iter().filter_map(|flap| Some((flap, flap.pairs.last()?))));
     last.sort_by(|one, other| other.1.1.level.total_cmp(&one.1.1.level));
+    last.dedup_by_key(|it| it.1.0.number);
     let row = |(flap, (pair, recovery)): (&Flap, &(&Pair, Recovery))| {
         let span = flap.between(0.0, 1.0);
         let busy = pair.nodes.map(|node| storm.use_under(node, &span).busy_percent());

@@ -134,7 +134,7 @@ pub(super) fn long_waits(storm: &Storm, limit: f64) -> Vec<String> {
         let Figures { all, slowest_at, .. } = &pair.nodes[side].figures;
         let (due, wait) = (slowest_at - pair.clocks()[side], all.max_seconds());
         let (name, stalls) = (pair.nodes[side].name(), pair.stalls_in(due..due + wait));
-        let kind = pair.role.kind();
+        let kind = storm.kind_of(pair);
         (wait, format!("{name} ({kind}) waited {} from {due:.3} s: {stalls}", duration(wait)))
     }));
     waits.0.into_iter().rev().filter(|(wait, _)| *wait > limit).map(|(_, line)| line).collect()
