@@ -4,7 +4,7 @@ use twinvol_rig::plot::{Panel, Plot, Scale};
 
 use super::{Spread, Storm};
 use crate::histogram::Coarse;
-use crate::meter::Use;
+use crate::meter::{Counter, Use};
 use crate::outcome::Slot;
 
 pub(super) fn over_time(storm: &Storm) -> Plot {
@@ -73,6 +73,7 @@ pub(super) fn over_time(storm: &Storm) -> Plot {
                 it.slots.get(slot).map(|slot| slot.rss_kib as f64 / 1024.0)
             }),
             machine("A machine's CPU, %", Use::busy_percent),
+            machine("Of that, withheld by its host", |it| it.share(Counter::Stolen) * 100.0),
             machine("A machine's memory, MiB", |it| it.memory_mib as f64),
         ],
     }

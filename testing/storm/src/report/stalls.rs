@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::{Pair, Spread, Storm, duration, table};
+use crate::meter::Counter;
 use crate::outcome::{Cause, Figures};
 use crate::witness::{Probe, Stall, Testimony};
 
@@ -84,6 +85,15 @@ impl Pair<'_> {
         }
     }
 
+    /// The probes see only the cores that they run on, and the meter sees all.
+    fn load_in(&self, storm: &Storm, window: &Range<f64>) -> String {
+        let [a, b] = self.nodes.map(|node| {
+            let its = storm.use_under(node, window);
+            format!("{:.0}% ({:.0}%)", its.busy_percent(), its.share(Counter::Stolen) * 100.0)
+        });
+        format!("busy (withheld) {a} and {b}")
+    }
+
     /// Of all the moments in `span`. On machines that always stall, an explanation means nothing.
     fn share_explained(&self, span: &Range<f64>) -> f64 {
         const MOMENTS: u32 = 2000;
@@ -94,7 +104,7 @@ impl Pair<'_> {
     }
 
     /// Both nodes log a split, and it is the one that left first that had a reason.
-    fn splits(&self) -> Vec<Split> {
+    fn splits(&self, storm: &Storm) -> Vec<Split> {
         let mut partings = Vec::new();
         for (node, ahead) in self.nodes.into_iter().zip(self.clocks()) {
             let each = node.figures.partings.iter();
@@ -105,12 +115,14 @@ impl Pair<'_> {
         let stalls = self.stalls();
         let splits = partings.into_iter().map(|(at, until, node, parting)| {
             let is_explained = explains(stalls.iter().map(|it| &it.1), at, parting.cause);
+            let before = at - 2.0 * patiences(parting.cause)[0].0..at;
             let account = format!(
-                "{} at {at:.3} s, for {}: {}{}",
+                "{} at {at:.3} s, for {}, {}: {}{}",
                 node.name(),
                 duration(until - at),
+                self.load_in(storm, &before),
                 if is_explained { "" } else { "NOT EXPLAINED by " },
-                self.stalls_in(at - 2.0 * patiences(parting.cause)[0].0..at),
+                self.stalls_in(before),
             );
             Split { pair: self.number, is_explained, account }
         });
@@ -121,7 +133,7 @@ impl Pair<'_> {
 /// The unexplained come first.
 pub(super) fn uncut_splits(storm: &Storm) -> Vec<Split> {
     let uncut = storm.pairs.iter().filter(|pair| !pair.role.is_cut);
-    let mut splits = Vec::from_iter(uncut.flat_map(Pair::splits));
+    let mut splits = Vec::from_iter(uncut.flat_map(|pair| pair.splits(storm)));
     splits.sort_by_key(|split| split.is_explained);
     splits
 }
