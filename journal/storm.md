@@ -92,7 +92,7 @@ Their records were lost. A fourth, also on 20 machines, asks the same, and wheth
 ## On 500 machines
 
 1,000 machines were asked for, and 500 were the most to be had. So the one run had 250 pairs, of which 150 were cut, with the defaults of `twinvol-storm machine`.
-[The manual](../docs/storm.md#on-500-machines) has its conditions. Beside [the report](storm-runs/500-machines/report.md) are a line for each pair, for each split without a cut,
+Each node had a virtual machine with one core, and a `patience` of 30 ms. The code was that of 272aa20e, with c1967df9 to e6ce7f95 on top. Beside [the report](storm-runs/500-machines/report.md) are a line for each pair, for each split without a cut,
 and for each stall of those pairs' machines. It took 181 core-hours.
 
 **No pair seems to notice the others.** The median pair's p99 before the storm was 17.5 ms among 250 pairs, and 18.3 among 10. Uncut pairs at 1,000 writes/s
@@ -129,7 +129,7 @@ What else it showed, none of which is fixed:
 
 ## On one machine, on the second design
 
-[The manual](../docs/storm.md#on-one-machine) has the conditions, and [cheap-nodes.md](cheap-nodes.md#cpu-and-threads-on-the-second-design) what was tried against the cost.
+These ran on 32 cores of a crowded host: the two of 310 pairs at aa9f1df3, and the third at a2837665. [cheap-nodes.md](cheap-nodes.md#cpu-and-threads-on-the-second-design) has what was tried against the cost.
 
 **[310 pairs on tmpfs](storm-runs/310-pairs-tmpfs.md)** took 1,117 µs a write, from 1,640, and 78% of the machine, from 83%. The latter counts the time that the host withheld.
 Latency was far worse than the 174 ms of an earlier run, and worst *before* the first cut, which makes its ratio for resyncs meaningless. The probe's own thread once stood still for 2 s.
@@ -158,6 +158,76 @@ and its network never does. So, for the brief's 500 pairs, of which 300 are cut 
 
 Ten pairs on each two machines make 100 machines, and the office has one more. A rehearsal sized them. At the earlier run's load, 14,000 writes/s for ten pairs, two machines of
 4 cores had a p50 of 75 ms and the busy pair fell behind. Two of 8 cores had 24 ms, while their host withheld up to half of the time. Machines so full would answer none of the questions.
+
+So the run had 100 writes/s for most pairs and 1,000 for every tenth, on 4 cores. A storm of five flaps first showed that all machines carried that.
+
+## 500 pairs: the answers
+
+[The record](storm-runs/500-pairs/report.md) has the conditions. It took about 130 core-hours with its rehearsal. Nothing was lost or misread.
+
+**1. The default splits pairs whose machines limp.** 46 of the 200 uncut pairs split, 332 times. I had expected a few stalls of over 700 ms, but no probe saw one of over 500.
+Each was the rule that long waits add up: the only writer left a peer that "answers, but too slowly". In 313 of them, the host withheld more from the peer's machine than from the writer's.
+The probes had stalls for over half of the patience before each, as they had at 1.4% of all moments (15% for the worst pair). None of the 19 pairs with two writers split.
+
+| The host withheld, from the worse machine | Couples of machines | Uncut pairs that split | Splits | Median pair's p99 but for cuts, ms |
+|---|---|---|---|---|
+| Under 10% | 8 | 3 of 31 | 8 | 25 |
+| 10 to 20% | 22 | 13 of 90 | 30 | 63 |
+| 20 to 30% | 13 | 15 of 49 | 95 | 80 |
+| More | 7 | 15 of 30 | 199 | 115 |
+
+The splits are rarer than with the short patience, one in 440 s of a pair against one in 130. But 309 were followed by the rest of 10 s, so the uncut pairs were alone for **2.2% of the time, against 0.04%**, and pair 314 for 69%.
+That is what the guarantees say of a limping peer. Whether waits of 100 to 300 ms are worth ten seconds on one disk is a question for that rule, and was not reopened.
+The same rule kept 19 cut pairs from being level for good within 30 s of the last heal.
+
+**2. No pair notices the others' flaps.** The uncut pairs' p99 was 137 ms before the storm, and 106 within 2 s of the others' heals. They split 0.8 times a second before it, and 0.4 in it: a cut pair costs its machine less.
+
+**3. `fleet status` took 1.03 s at the median, and over 2 s in 6 of 145 surveys,** at most 3.99. It never missed a running node. The six came within 40 s, in which no node was silent and the depots' machines were as usual.
+So the office's own 4 cores were probably short, but it had no meter. It needs 1.5 ms of CPU for each node: 31% for the handshake's arithmetic, 28% for threads, their pages and the allocator, and 6% for JSON.
+No one part would have saved the worst survey, so nothing was changed. One event loop in place of a thread for each node should gain about a quarter, and leaving out P-384, which no node chooses, 7%.
+
+## Where the time goes
+
+Seconds, over the 20 flaps that were neither blips nor meant to be interrupted. Each is the median flap's, for cut pairs with one writer.
+
+| | 500 pairs: half | 90% | Last | 310 pairs on one machine: half | 90% | Last |
+|---|---|---|---|---|---|---|
+| From a cut until the writer is alone | 0.53 | 0.68 | 0.81 | 0.57 | 0.70 | 0.76 |
+| From a heal until they have met | 0.12 | 0.26 | 0.57 | 0.15 | 0.28 | 0.47 |
+| From a heal until level | 0.87 | 2.4 | Cut again first | 3.5 | 5.1 | 6.9 |
+| The same, after the last heal | 1.1 | 2.3 | 12.2 | 3.0 | 3.7 | 5.4 |
+| A write that waits out no cut: typical, slowest 1%, ms | 7.7 | | 104 | 1.7 | | 681 |
+
+The first row's limit is the patience, 0.7 s, which recent cuts shorten. The second's is about four round trips, 0.03 s on the many machines.
+Their last pair had 36.5 MiB to fetch, which a link of 1 Gbit/s carries in 0.3 s. So it took 40 times the limit.
+
+| % of all cores, from a heal until 90% were level | Programs | Kernel | Interrupts | Withheld | Idle, for a disk | Idle |
+|---|---|---|---|---|---|---|
+| 500 pairs | 17 | 32 | 6 | 14 | 9 | 23 |
+| 310 pairs | 35 | 26 | 3 | 15 | 2 | 19 |
+
+| % of `perf`'s samples, over some flaps, by their stacks | Nodes computing | Sending | Disk | Waking | Other kernel | Clients | Tunnel | Kernel's threads | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 500 pairs, on ten machines | 11.5 | 2.7 | 9.2 | 4.1 | 3.3 | 6.4 | 6.3 | 3.9 | 52 |
+| 310 pairs | 28.7 | 5.2 | 4.0 | 10.3 | 6.0 | 4.4 | | 1.4 | 39 |
+
+**Why the last were last.** Among the 500 it was more work on a slower machine. The busy pairs are a tenth of all, and were 81% of the slowest tenth. The last was pair 250, whose host withheld 47% of one machine.
+It met its peer in a quarter of a second, and then fetched 3 MiB/s, about as fast as its clients wrote. That looks like the pacer's floor: on such a machine some write is always late.
+On one machine no kind of pair stands out, since all wait in one line. The links carried 56 MB/s more than before the storm, about the 64 MiB/s at which the machine's budget opens.
+
+## How many pairs one machine holds
+
+[The full run](storm-runs/310-pairs/report.md) had a crowded host. All 69 splits of its uncut pairs came between 474 and 567 s, each while the host withheld 35 to 62% of the cores' time, and the nodes mostly logged that they had been paused.
+The probes explain only 3, since two threads on 32 cores do not see one core stand still. So each split's line now has the meter's figures too. [The short runs](storm-runs/short-runs.md) had a quiet host.
+
+**On tmpfs the first limit is CPU,** and 310 pairs are at it. At 8fc41983 they had a p99 of 561 ms before any cut. With the day's fewer wake-ups and the tuned build that was 8.6 ms, but the machine was still 75% busy,
+two thirds of it in the kernel, and the heals took p99 to 66 ms. 465 pairs collapsed, while the host also withheld 14%. A write took 1.1 ms, where the aim is 0.4 and a bare mirror takes 0.12. At 1.1 ms, 1,000 pairs need 54 cores.
+The next limit is memory: a pair's files take 100 MiB of tmpfs, over half of it before the first write.
+
+**On the disk it is the number of syncs.** Every run that filled the quiet machine's disk had 36,000 to 42,000 of its writes a second. A client's write cost 21 of those at 49 writes/s a pair, and **63 at 2 writes/s**.
+`strace` shows ten syncs on each node for a lone write: the commit and its echo, the memo, its stamp, and then, after the reply, two more commits with their echoes and two superblocks.
+Putting those six off was [tried before](cheap-nodes.md#cpu-and-threads-on-the-second-design), and dropped since it leaves the last commit unvouched for longer. 310 pairs at only 600 writes/s in all keep the disk 88% busy, and their heals then queue for seconds.
+31 pairs met the targets for latency on one disk and missed them on another, and 47 missed them on a third.
 
 ## Can it fail?
 

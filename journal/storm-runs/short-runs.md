@@ -1,6 +1,10 @@
-# Short storms on one quiet machine
+# Short storms on one machine
 
-32 AMD EPYC cores, 128 GiB and one virtual disk with ext4. One run each, of which only these figures were kept. Every promise held in each.
+One run each, of which only these figures were kept. Every promise held in each.
+
+## A quiet machine
+
+It had 32 AMD EPYC cores, 128 GiB and one virtual disk with ext4.
 
 The plain release build of 8fc41983, with `--flaps 6 --storm-seconds 24 --calm-seconds 10 --idle-seconds 2`, and no office:
 
@@ -33,3 +37,21 @@ The tuned build of f7652cf8, with `--flaps 5 --storm-seconds 30 --calm-seconds 1
 | The machine's memory, GiB | 35 | 51 | 8.6 | 8.9 | 2.2 |
 
 In the first of these, a new idle node took 0.16% of a core (0.26% at most) and 21 MiB (24). After the storm it took 0.16% (2.4%), and 2 of 620 had over 32 MiB, at most 37.
+
+## Two others
+
+The plain release build of 53230be0, with `--flaps 5 --storm-seconds 45 --calm-seconds 10 --idle-seconds 2`, and 49 writes/s for each pair. Both have 32 cores and ext4.
+*Crowded* is the machine of [the full run](310-pairs/report.md). On *busy*, other work filled the cores but hardly used the disk, and the storm ran at nice -20.
+
+| | Crowded, tmpfs | Crowded, disk | Crowded, disk | Busy, disk | Busy, disk | Busy, disk |
+|---|---|---|---|---|---|---|
+| Pairs | 155 | 16 | 31 | 16 | 24 | 31 |
+| Before the storm: p50, p99, ms | 1.7, 16 | 2.7, 7.5 | 3.2, 33 | 1.6, 10 | 1.8, 8.4 | 1.4, 5.6 |
+| Before the storm: the disk's writes/s; busy | | 16,150; 64% | 31,272; 88% | 17,979; 52% | 25,367; 56% | 32,299; 63% |
+| One writer, p99 but for cuts: all (worst pair), ms | 16 (31) | 143 (194) | 306 (380) | 14 (16) | 19 (35) | 5.9 (6.6) |
+| In resyncs, over that before | 2.7 (7.2) | 3.9 (5.0) | 4.6 (6.6) | 1.0 (1.0) | 2.8 (3.0) | 1.7 (1.8) |
+| CPU for a write, over the whole load, µs | 1,539 | 2,549 | 2,560 | 1,272 | 1,314 | 1,213 |
+| Splits of uncut pairs | 0 | 0 | 0 | 0 | 0 | 0 |
+
+On the crowded disk, nearly every pair's slowest write came within the same two seconds, the disk's probe took up to 92 ms, and the host withheld about a fifth of the time.
+That was some 60 s into the load, so a timer of the nodes was suspected. But on the busy machine, their own reads and writes showed no rise at that time.
