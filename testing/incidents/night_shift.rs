@@ -28,6 +28,8 @@ fn a_site_names_the_status_and_each_later_entry_and_only_troubled_pairs_are_list
     let diff = fleet.run(&["diff", "york", "--timeout", "30s"]).ok();
     assert_mentions(&diff, "overlap: 5 blocks");
     assert_mentions(&diff, "twinvol fleet resolve york --winner b");
+    let by_pattern = fleet.run(&["diff", "y*", "--timeout", "30s"]).ok();
+    assert_mentions(&by_pattern, "twinvol fleet resolve york --winner b");
     assert_mentions(&fleet.run(&["diff", "*"]).refused(), "name one");
 }
 

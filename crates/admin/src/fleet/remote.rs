@@ -14,7 +14,9 @@ use crate::control::{Query, Response};
 const PATIENCE: Duration = Duration::from_secs(900);
 
 pub struct Remote<'a> {
+    pub pair: &'a str,
     pub name: &'a str,
+    pub version: &'a str,
     pub is_linked: bool,
     endpoint: &'a Endpoint,
     key: &'a SecretKey,
@@ -27,7 +29,9 @@ impl<'a> Remote<'a> {
             bail!(obstacle);
         }
         let remotes = pair.answering().map(|(endpoint, report)| Remote {
+            pair: &pair.pair,
             name: &report.status.node,
+            version: &report.version,
             is_linked: report.status.linked,
             endpoint,
             key,

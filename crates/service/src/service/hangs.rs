@@ -29,6 +29,9 @@ impl Service {
             || self.is_detached()
             || self.outlook.data == Data::Unusable;
         let has_mount = self.record.plan.as_ref().is_none_or(|it| !it.no_mount);
+        // The volume also changes by the writes of a holder on the other node.
+        let was_written =
+            was_written && self.theirs.as_ref().is_none_or(|it| it.other_holder.is_none());
         if is_excused || has_mount || was_written || self.outlook.holder.is_some() {
             self.opened_at = self.now;
         }

@@ -8,12 +8,12 @@ use twinvol_admin::fleet::remote::Remote;
 use twinvol_service::Ask;
 
 use super::args::{OnePair, ServiceCommand, Target};
-use crate::{diff, recovery, service, settle};
+use crate::{diff, recovery, service, settle, upgrade};
 
 pub(super) fn run(command: &OnePair) -> Result<()> {
     match command {
         OnePair::Diff { target, json } => on(target, |nodes| {
-            let resolve = format!("twinvol fleet resolve {}", target.pair);
+            let resolve = format!("twinvol fleet resolve {}", nodes[0].pair);
             diff::diff(the_one(&nodes)?, &resolve, *json, json.then_some(MAX_RANGES))
         }),
         OnePair::Accept { target, consent } => on(target, |mut nodes| {
@@ -41,7 +41,11 @@ fn on(target: &Target, act: impl FnOnce(Vec<Remote<'_>>) -> Result<()>) -> Resul
     let Target { fleet, pair, node } = target;
     let (inventory, key) = (fleet.inventory(std::slice::from_ref(pair))?, fleet.secret_key()?);
     ensure!(inventory.len() == 1, "{pair} matches {} pairs; name one", inventory.len());
-    act(Remote::all(&fleet.survey(inventory, &key)?[0], node.as_deref(), &key)?)
+    let pairs = fleet.survey(inventory, &key)?;
+    let mut nodes = Remote::all(&pairs[0], node.as_deref(), &key)?;
+    // The first is asked, and 0.3.0 offers only `diff`.
+    nodes.sort_by_key(|it| upgrade::is_before(it.version, (0, 4)));
+    act(nodes)
 }
 
 fn has_something_to_accept(node: &Remote<'_>) -> bool {
