@@ -85,3 +85,50 @@ The drills ran fewer rounds than their targets in the Makefile do, and only on e
 
 The record was repeated on a release build with the product's code of e8fd3ad2 and fresh seeds: with default settings, with `trailing_memo`, and beside 0.3.0.
 All 50 rounds kept every promise, with 2.3 million writes, 1.9 million reads and 114 power losses. The checker failed its two controls, as it must.
+
+## After early writes and the other work on speed
+
+Another tester, who wrote none of the write path, repeated this with release builds and fresh seeds. dccab6d5 has the final write path, and 332d6cc4 lacks only a change to the service's notes.
+The machine had one to three times as much work as cores, so **no wait was judged.** The checker failed its two controls, as it must.
+
+| Build | Settings | Record: rounds, million writes, million reads, power losses | Drill: rounds, power losses | Database drill: rounds, sales |
+|---|---|---|---|---|
+| 332d6cc4 | Default | 49, 2.5, 2.2, 114 | 105, 71 | 24, 21,738 |
+| 332d6cc4 | `trailing_memo` | 24, 1.5, 1.0, 70 | 105, 72 | 24, 27,424 |
+| 332d6cc4 | One node on 0.3.0 | 26, 1.0, 0.9, 152 | | |
+| dccab6d5 | Default; in some of the record's rounds the short patience | 15, 1.3, 1.5, 33 | 56 brief ones, 82; and `--auto-merge` | 2 of `recover`, 15,622 |
+| dccab6d5 | `trailing_memo` | 16, 0.9, 0.8, 48 | 50 brief ones, 82 | |
+
+| Promise | Checked by | Outcome |
+|---|---|---|
+| The brief: connected, a write is on both disks (B15, G4) | The record; drill 1, 2, 7 | Kept |
+| The brief: separated, it is on its own disk and marked, and is read back (B14, B16, B17) | The record; drill 3, 4, 16 | Kept |
+| The brief: one writer's cut is resynced, under load and through crashes, and only its changes move (B7 to B9, B18) | The record, with faults in long fetches; drill 12, 14, 15 | Kept, at up to 240 MiB |
+| The brief: of two writers none is overwritten, and the loser stays readable (B19, B20) | The record, which reads each copy; drill 17, 18, 21 to 24 | Kept |
+| The brief: a node that restarts in a cut knows it (B21), and histories stay bounded (B10, B11) | Drill 19, 26, 28 | Kept, for 40 flaps |
+| No old read while linked. No write is torn, comes back or lands late. Nothing changes under a holder (G5, G20, G22, G29, G38, G64) | The record | Kept |
+| `NAME@now` is of one moment (O31) | The record | Kept |
+| An old disk is found out, a loss is reported, and none needlessly (B23, G31 to G33) | Drill 9, 34, 35, 43, 44; each round of the record | Kept |
+| No committed sale is lost, and `recover` lists the loser's (B24, O86) | D1 to D18 | Kept |
+| A request fails only where the manual says (G39, G40) | Drill 11 and 41. Of the record's errors, those with no fault of that node's disk just before were read | Each was a loser's client at `resolve`, a write that had sat through a pause, or a diverged node's dead disk |
+| A narrow link takes under a tenth of the only writer's time (G60) | A trial of its own, before the freeze | **Broken** at 200 kbit/s, as at 8fc41983: [U373](bugs/U373-a-very-narrow-link-holds-the-only-writer.md) |
+
+In one round two programs took turns on an exclusive volume, and the pair diverged twice with no cut. Each followed a pause of seconds, in which the other node took a holder. Both versions were kept.
+
+### Aimed at the changes, before they landed
+
+| Change | Trial | Outcome |
+|---|---|---|
+| Early writes | The source loses writes that the replica has, and then goes on alone over them, or its disk dies. 22 cases | At first, a take-back left answered writes on one disk until a fetch. That was mended before it landed |
+| | The source's whole machine goes back by one answered write, while the target's memo works, hangs or fails. 12 cases, again on dccab6d5 | Each was reported, three as possible losses, just as at 8fc41983 |
+| | The target goes back to 8fc41983 while it is ahead | A needless report of a loss. In a divergence the source gives errors until `resolve` |
+| One flush | 437 power losses just after an answered write, whose commit's head was then ruined. On ext4 and XFS, beside reflinks, `xfs_fsr` and mapped readers | The echo was always there. After `e4defrag` it was not, as at 8fc41983, and [the guarantees](../docs/guarantees.md#limits-that-no-two-nodes-can-avoid) now say so |
+| Rarer pings | Loss of 1 and 30%, hiccups, and cuts in the middle of a wait | The same splits and waits as without |
+| The sweep's pace, the log's stock, writes that pass a resync | 33 rounds with long fetches, 600 MB of data or a tight disk | Nothing |
+
+### The checker's own faults
+
+- It flagged one read as old while linked. Both logs showed the link down for those 4 ms, between two samples of the status. It now leaves out the moments in which the rig resets the link, for G20 alone.
+- The earlier mends had not been kept, and were made again: `NAME@now` is read from its start, and a trim may lose in a merge unless its block surely had data.
+
+Not run: the build that is laid out by a profile, the drills at their full length or on XFS, the restores of the memo above, and a full disk beside the log's stock.

@@ -14,3 +14,6 @@ Somebody who wrote none of them read every change to an existing test, oracle, p
 | The admin API's roles | Wider on purpose, for `accept`, `settle` and a move. X38 now says so |
 | `LivedIn::tick` settles deposits | Its earlier tests have none |
 | T151's test, beside early writes | Unchanged, and a second one covers the writes that are still sent late |
+| [A disk that did not fill](0.4.0-filled-disk.md) | As strict. Only the set-up has changed |
+| [No excused seeds](0.4.0-early-writes.md) | Stricter. No simulated peer lacks early writes, so the old way is left to real daemons beside 0.3.0 |
+| The holder in the fleet's row | As strict, around the new columns |
