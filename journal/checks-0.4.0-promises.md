@@ -122,7 +122,7 @@ In one round two programs took turns on an exclusive volume, and the pair diverg
 | Early writes | The source loses writes that the replica has, and then goes on alone over them, or its disk dies. 22 cases | At first, a take-back left answered writes on one disk until a fetch. That was mended before it landed |
 | | The source's whole machine goes back by one answered write, while the target's memo works, hangs or fails. 12 cases, again on dccab6d5 | Each was reported, three as possible losses, just as at 8fc41983 |
 | | The target goes back to 8fc41983 while it is ahead | A needless report of a loss. In a divergence the source gives errors until `resolve` |
-| One flush | 437 power losses just after an answered write, whose commit's head was then ruined. On ext4 and XFS, beside reflinks, `xfs_fsr` and mapped readers | The echo was always there. After `e4defrag` it was not, as at 8fc41983, and [the guarantees](../docs/guarantees.md#limits-that-no-two-nodes-can-avoid) now say so |
+| One flush | 438 power losses just after an answered write, whose commit's head was then ruined. On ext4 and XFS, beside reflinks, `xfs_fsr` and mapped readers | The echo was always there. After `e4defrag` it was not, as at 8fc41983, and [the guarantees](../docs/guarantees.md#limits-that-no-two-nodes-can-avoid) now say so |
 | Rarer pings | Loss of 1 and 30%, hiccups, and cuts in the middle of a wait | The same splits and waits as without |
 | The sweep's pace, the log's stock, writes that pass a resync | 33 rounds with long fetches, 600 MB of data or a tight disk | Nothing |
 
