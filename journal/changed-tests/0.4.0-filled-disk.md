@@ -5,3 +5,8 @@
 The test took the free space away once, and then wrote until a write failed. If the backup had format 8 already, the store gave back 88 blocks of its log and map, and all 126 writes fitted.
 
 It now takes the free space away before each write. The seed and the checks are the same, and the disk is fuller. It passes with 60 shifts and each patience.
+
+## The package's stand-in for systemd
+
+`packaging/check-upgrade` failed since the package also restarts the backups' units: its `systemctl` listed the daemons' units for any pattern. It now lists them only for their own.
+Its checks are the same. Nobody else has read this change.
