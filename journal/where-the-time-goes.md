@@ -121,6 +121,64 @@ The floor ran minutes after twinvol, and the hosts' load changed meanwhile. No p
 - **With slow wake-ups a node falls behind, though neither its disk nor the link is full.** On the first pair that happened even while separated, with the loop 64% busy, which points to the sweep. The disk was at 190 MB/s, where fio does 70,000 random writes a second.
   The resync then takes every write for late, and stays at 3 MiB/s until the load ends.
 
+## The table, after
+
+### At full size
+
+The same runs of 3b7cef93, on other machines of the same kind, whose hosts took 5 to 7% on average. The one-sided split was written flat out this time. Each is one run, and they did not alternate with those above.
+
+| Phase | Took, s (before) | Limit, s | Half; 90%; all, s | p50; p99, ms (before) | The typical write, ms | The slowest 1%, ms |
+|---|---|---|---|---|---|---|
+| Split on one side, flat out | 222 | 142 | Half by 107 | 5.8; 14 | queue 3.1, computing 1.8, client 0.7, disk 0.3 | 16: **queue 12**, computing 2, disk 1 |
+| Its resync | **983** (295) | 52 | 436; 877; 983 | 2.4; 12 (10.3; 33) | computing 0.9, disk 0.7, link 0.5, client 0.3 | 17: computing 6.5, disk 6.0, client 2.7, link 2.2 |
+| The fetch of both sides | **97% after 1,166** (285 and 447) | 93 | Half by 641 | Stopped before its report | | |
+| 2.7 million on a real disk: resync | 104 (191) | 8 | 52; 93; 103 | 2.5; 7.9 (5.2; 211) | disk 1.2, computing 0.7, link 0.4, client 0.2 | 21: b's queue 7, computing 6, disk 4, client 3 |
+
+Both resyncs read back right on both nodes, and neither node left the other. Up to the 90% of the full one, the source's loop was 91% busy and the target's 71%. The source was committing for 78% of the time and saving for 58%, and sent 137 MB/s, of which 61 were the clients'.
+
+**At full size the round bought a third of the p99 with three times the length.** The slowest writes no longer stand behind the resync on the link: 2 ms, where it was 18. But the resync now moves 75 MB/s, where it moved 250, and ends after 0.82 of the split.
+The likely cause is [the pacer's bound](fetch-tail.md), which these machines nearly use up without any resync. That was not tested by itself. The short cycle below does not show it. There is still no long tail.
+
+With phases of a minute, the database's fetch took 26 s (13) with a p99 of 266 ms (663), and its resync 13 s (5.8) with 112 ms (34). In that fetch a left b once as too slow. In both, a's loop was 98 to 100% busy during the slowest writes, and b kept them waiting 45 to 76 ms for room.
+The host took 12% in the first four minutes, and "connected" then had a p99 of 377 ms, with the loop at 100%. Diverged, with a quiet host, it was 15 ms (25).
+
+### The lived-in cycle, on an idle machine
+
+8fc41983 against dcc6f851, alternately, three times each, with [the benchmark's commands](../docs/benchmark.md#this-release) on 32 cores. Both are plain release builds, and only the later one was traced. The cores waited under a second for their host in every run.
+
+| | 8fc41983, each run | dcc6f851 |
+|---|---|---|
+| The database's p99, ms: connected | 25.4, 2.6, 2.8 | 2.8, 3.6, 2.5 |
+| separated | 3.7, 3.8, 3.2 | 2.8, 2.7, 3.2 |
+| resync | 11.8, 7.5, 7.1 | 5.8, 5.4, 11.4 |
+| fetch | 26.1, 14.9, 14.0 | **44.7**, 9.9, 9.2 |
+| diverged | 25.6, 8.1, 8.0 | 5.8, 6.0, 6.0 |
+| copy held | 777, 4.3, 4.3 | 4.0, 3.3, 3.9 |
+| rejoin | 19.1, 45.8, 6.9 | 5.6, 5.1, 5.7 |
+| Time to level, s | 3.0, 2.3, 2.3 | 1.8, 2.1, 2.9 |
+| One write, p50, µs: leader | 1,177, 1,386, 1,067 | 958, 839, 1,022 |
+| follower | 1,126, 912, 984 | 916, 916, 1,000 |
+| separated | 508, 445, 460 | 458, 434, 420 |
+| 15,000 even writes/s, p99, ms | 4.2, 5.6, 7.0 | 5.7, 5.5, 6.3 |
+| Saturated, thousands a second | 44, 47, 41 | 50, 48, 44 |
+| with b in memory | 64, 72, 60 | 68, 67, 74 |
+
+Connected, the follower's write, the even load and saturation with b in memory are within the earlier commit's range, so they count as no gain. The stages of the second run:
+
+| Phase | Took, s | Half; 90%; all | The typical write, ms | The slowest 1%, ms | a's loop; commits; saves busy |
+|---|---|---|---|---|---|
+| Connected | 8 | | disk 0.9, computing 0.3, client 0.2 | disk 4.6, computing 1.3, client 0.4 | 90; 89; 87% |
+| Separated | 10.8 | | disk 1.0, computing 0.3, client 0.2 | disk 1.8, computing 0.9, client 0.3 | 84; 91; 77% |
+| Resync | 1.9 | 0.9; 1.7; 1.9 | disk 1.7, computing 0.7, link 0.3 | **disk 4.7**, computing 1.1, link 0.3 | 92; 91; 83% |
+| Fetch | 2.7 | a: 1.0; 2.3; 2.6. b: 0.9; 1.9; 2.2 | computing 2.4, disk 0.8, link 0.5 | **computing 6.7**, link 1.7, disk 1.6, client 1.1 | 97; 88; 90% |
+| Diverged | 4 | | computing 1.4, disk 0.9, link 0.4 | disk 2.7, computing 2.0, link 2.0 | 96; 89; 90% |
+
+## What stands in the way
+
+- **In the worst phase, the one event loop.** Both loops are 97% busy in every run's fetch. In the worst run the slowest writes spent 27 ms before the node even read them or in the client, 13 in its turns and 8 on the link, and 1 on the disk.
+- **In a resync on an idle machine, the disk:** commits and saves run back to back, beside the resync's reads.
+- **At full size, the pace.** The resync is 19 times its limit, and was 6 times before this round, when the source's loop was 97% busy at 313 MB/s. So a bolder pace alone would not come near twice the limit. The blocks' work would have to leave the loop.
+
 ## What did not work
 
 - **`full --power --compact` is too slow for the full size.** Its disk is ext4 on a loop device on FUSE, which serves one request at a time. Once the sweep began it took 4,000 to 8,000 writes/s, and was stopped at 3 million blocks.
