@@ -60,6 +60,13 @@ Not measured: what the log's two syncs a flap cost the store's syncs on the same
 - `audit/tests.rs` tears the file's tail at every seventh byte, and changes every byte.
 - Real processes: kills under load, a full disk, and tampering. No test cuts real power under the file itself.
 
+## With neither the log nor the data disk
+
+While the data disk is out as well, the memo keeps the oldest 6 KiB of decisions and losses, which as a rule is dozens.
+A further setting is refused, unless it changes the keys. Another 2 KiB are kept for `hold`, `accept` and `service`,
+which are then refused too. What had waited on the data disk beyond that room is logged only if that disk comes back.
+A change of keys that had no room, and went with the daemon, is logged at the next start, without who asked.
+
 ## What went wrong
 
 - The test with kills failed on its first run, and the test was wrong: it began a fresh record of the

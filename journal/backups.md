@@ -50,6 +50,33 @@ An instant that is given up fails its reads, and keeps its connection. Closing t
 
 An export used to end by itself, and a connection need not. So an instant now gives way to a fetch too, but only if that would make it fit. Otherwise a diverged node with no room for a replica could never finish a backup.
 
+## The exact rules, as of 829a8b69
+
+`--backing` names the older backup, relative to the new one's directory. The default is the newest
+of `mon.qcow2`, `mon.img` and `mon.raw` there. If none is, not even compressed, it is the first, but
+`export` fails if other backups are there. If the file is not at hand, its name
+must show its format: `.img` or `.raw` for a raw backup, and `.qcow2` for any other.
+`qemu-img rebase -u` changes it afterwards.
+
+`qemu-img commit tue.qcow2` folds Tuesday into the full image instead, and `qemu-img rebase` folds an
+increment into a later one. The chain goes on after either, from the snapshot that it now restores to. While it has a
+file that QEMU has written to, or that was copied with its extended attributes, `--since` reads the whole snapshot to
+check it. It cannot check compressed clusters, and misses a change to an older raw base that has no such attribute, as
+after a pipe. Above 7 TiB, these need QEMU 5.2 or later.
+
+`depot@now` is read from its start, on one connection: a request may begin only where an earlier read or
+block status on that connection has been. `nbdcopy`, `qemu-img` and `nbdinfo` do that. Any other request fails
+with EPERM, and so does each after it, so a tool that reconnects and reads on fails. A connection that begins
+at the start is a new backup. The last block is always shown as data, and as dirty, so a tool that starts again
+with its old map of holes fails too.
+
+To read in any order, to resume, to mount, or to use `nbdfuse` or an nbdkit filter such as `partition`, take a snapshot and open
+the `uri` that `twinvol snapshots --json` gives. That is `depot@NAME`. If this node, or the one that took it, has had that name
+among its last 512, it is `depot@copy-ID`, and `depot@NAME` is then read from its start too.
+
+The export of a stopped node ends if its daemon starts. One with `--salvage` or `--zero-unreadable` goes on if the
+store is too damaged to start, and the node can start with an empty data directory meanwhile.
+
 ## Read from its start
 
 0.3.0 guessed when a backup had reconnected, from processes, addresses, clocks and a file of notes. Each fix left or caused another bug: K35, T201, T202, T243, T244, T246 and T249.

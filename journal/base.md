@@ -92,6 +92,12 @@ much between equal runs as between the two, so **the cost in time is not measure
 
 A base in a divergence shares nearly all of its blocks with the volume or the replica. A full disk therefore gives it up only if it has some block that neither has.
 
+## When a base is given up
+
+The base of a cut goes sooner: once the disk is down to its `reserve`, or the other node is too full to catch up.
+So a plain cut needs no more room for it. In a divergence, and beside its copy, a base takes room only for the blocks
+that both sides have overwritten. A base that has been given up is not fetched again.
+
 ## `diff --files`
 
 It compares each side's tree with the base's, by inode and birth time. The rules that judged by dates are gone, and with them `unnamed` for a

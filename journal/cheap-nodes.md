@@ -160,3 +160,32 @@ The nine threads are the loop, the disk's, two for the memo, the gauge, the cont
 Each is apart so that a file system which hangs stops nothing else, and together they take 8% of an idle node's time. So they stay.
 
 Of an idle node's 22 MiB, 16 are the program and its libraries, which all nodes share.
+
+## A census of a lone write
+
+At 829a8b69, with 24 pairs at 49 writes/s each, on tmpfs, beside twice as many jobs as cores. The first table is from the scheduler's counts over 8 s, and the second from `strace` of one pair.
+
+| Both nodes, for each write | CPU, µs | Times that they ran |
+|---|---|---|
+| The event loops | 701 | 12.0 |
+| The memos' threads, with the stamps' | 135 | 3.4 |
+| The disks' threads | 99 | 3.0 |
+| All others | 7 | 0.2 |
+
+Each loop has four or five turns: the write, its own commit, the peer's word of that, its own memo, and the peer's word of that. So there are five messages and four hand-overs to a thread.
+Of the loops' samples, 62% are the program's own, and no function has 3%.
+
+**Nothing large can go without a change to the write's steps,** and the target of 0.4 ms stays missed. At 75 µs a turn, it allows about four turns on both nodes together.
+
+| What could go | Of the whole | |
+|---|---|---|
+| The follower's turn for the leader's last message, in which it sends nothing | About 8%, by counting | Not built. A read on the follower would have to ask for that word |
+| The memo's twenty calls for each save, which check that its files are still its own | 5% of the samples | Not built. Each guards against a restore |
+| The look before each sleep, and the machine's budget | About 2% each | Not built |
+| The program on a tmpfs with huge pages | 1,170 µs to 1,090, in one run side by side | A probe. Only one such page was mapped, and an idle node had 27 MiB for 21 |
+
+An idle node took 0.21% of a core there, and had at most 27 MiB after the load. Neither was changed.
+One node that had taken 3,000 scattered writes/s for 20 s had 33 MiB as they ended, 29 after 3 s, 25 after 10, and 27 a minute later. Of that, 16 are code that all nodes share. The short storms look after 2 s.
+
+`fleet status` no longer makes a P-384 key for each node. With 1,000 lines for 40 nodes on loopback, it took 0.57 s of CPU (0.58 at worst) where it took 0.65 (0.71), in five alternating runs.
+Up to a sixth of the connections were turned away in such runs, since 25 called each node at once.

@@ -36,3 +36,29 @@ Of the bugs' own scripts, these passed with the second build: 2 of T24, 1 of U1,
 - U70's fix gives back a corner of U3, which is in the known issues. No test isolates the listener that learns the seller's card while the two are linked.
 - [U73](bugs/U73-a-recovery-outweighs-a-quiet-seller.md) is open.
 - Both sellers did not stop in any of 16 simulated timings of a network that returns as a start ends. By the code that needs a loss in one direction, which the simulator lacks. Both would then be standbys, and wait for `--takeover`.
+
+## The last run before the release
+
+The guests were emulated, up to eight pairs on 2 to 12 cores of a host with a load of 37 to 132. The builds were plain release builds, and the scenarios ran in another order than `make test-installed` has.
+
+| Build | Passed | Failed |
+|---|---|---|
+| 829a8b69 | The bugs' scripts T8 and T9 | `sold_in_a_start`, as it must before U400's fix |
+| 829a8b69 with U400's fix | `sold_in_a_start`, `move`, `busy_mount`, `bound_elsewhere`, `kept_device`, `bare_mount_point`, `systemd_reexec`. The other 23 scripts that need guests | `beside_the_last_runner`, `crash_loop`, `simple_crash_loop`, `quiet_seller`, and two setups |
+| 25ab708d | `hidden_processes`, `beside_the_last_runner`, `stop_and_start`, `blackout`, `shutdown`, `fence`, `labelled_address`, `stranger`, `lost_carrier`, `unreachable`, `second_path`, `encrypted_disk` with a `chown` for `attach`, `optional_unit`, `checked_unit`, `quiet_seller`, `frozen_in_a_cut`, `suspended_in_a_cut`, `frozen_in_two_cuts`, `old_outage`, `two_sellers`, `frozen_seller`, `simple_crash_loop` | `encrypted_disk`, `crash_loop`, `virtual_machine` |
+| 143aab1f, ext4 | `encrypted_disk`, `upgrade`, `killed_daemon`, `stalled_daemon`, `fleet`, `backups`, `missing_disk`, `settings`, `move`, `busy_mount`, `sold_in_a_start`, `beside_the_last_runner`, `hidden_processes`, `evicted_nbd_client`, `fenced_device`, `killed_runner`, `stop_after_killed_runner`, `failing_unit`, `dead_seller`, `growth`, `quiet_seller`, `failing_in_a_cut`, `cut_fibre`, `dropped_probes`, `flaps`, `standby_behind`, `hung_unit`, `crash_loop`, `simple_crash_loop`, `blackout`, `halt_in_a_start`, `no_other_way_to_start`, `only_root_sets_it`, `the_peer_sets_nothing`, `package_update`, `btrfs`, `repeated_set`, `stuck_stopping`, `pulled_in_units`, `target_members`, `virtual_machine`, `frozen_in_a_cut` | `suspended_in_a_cut`, and a second run of `stuck_stopping` |
+| 143aab1f, XFS | `bound_elsewhere`, `fenced_device`, `killed_runner`, `dead_seller`, `growth`, and `kept_device` in its second run | `kept_device` |
+
+So each of the 61 scenarios has passed on some build, and 42 on the last with ext4. No run found a confirmed sale missing, but a run that fails ends before it looks.
+
+| Failure | What the logs show |
+|---|---|
+| `suspended_in_a_cut` | [U541](bugs/U541-a-sleepers-writes-outweigh-the-first-sales.md), which is open |
+| `encrypted_disk` | [U540](bugs/U540-a-stopped-node-cannot-take-a-new-disk.md), which is fixed |
+| `stuck_stopping` | The service moved, as it does at a third failure, and the two scenarios before had each caused one. It now begins with `service start`, as others do. That change has not been run |
+| `beside_the_last_runner` | The host ran out of memory, and killed a guest |
+| `crash_loop` twice, `simple_crash_loop`, `quiet_seller`, `kept_device` | A wait ran out while units were starting. The guests waited for a core for up to twice as long as they ran |
+| `virtual_machine` | The link dropped during its last command |
+| Two setups | `service set` took the other node's address for a stranger's. In the one that was traced the link was down just then. The message now says to wait |
+
+T26's script `second-restart`, which needs no guests, says BUG. It asks for the rule for two sellers that [was replaced](two-sellers.md).

@@ -110,3 +110,18 @@ On a fresh volume, with both nodes on one disk, a lone write took 944 and 1,006 
 - **A save** sent the disk 8 KiB while connected: 2,443 pages for 1,214 saves. A memo of over 4 KiB takes twice that, by its format.
 
 Not built: to begin the save once the commit is durable, and let only the reply wait for its echo. With one flush they end together.
+
+## Third round: spreading the zeros
+
+A fresh log's zeros came in bursts of up to 128 pieces. During one, a write stood behind a piece on each of its trips. Now a piece waits until the commits have used half its length, or for 10 ms. An idle log is written as fast as before.
+
+[The variants](../experiments/spread-zeros.patch) ran in shuffled order, six times each, on an idle 32-core AMD EPYC: `--fresh write-path --cases even --turns 1`. Median (worst), in µs. The floor's p99 was 1,500.
+
+| A piece | For each so much of the log | p50 | p99 |
+|---|---|---|---|
+| 256 KiB | Back to back | 2,050 (2,620) | 4,880 (5,870) |
+| **256 KiB** | **128 KiB** | 2,380 (2,830) | **3,740 (4,190)** |
+| 128 KiB | 64 KiB | 2,410 (2,910) | 3,790 (8,080) |
+
+Each of the six runs had a lower p99 than any from before. **The price is a sixth more at the median,** while the log grows, since most writes now meet one piece. It is 2.5 floors, so the target of 1.4 is still missed.
+In the product a growth's first piece does not wait, and a short piece has a short pause. That was not timed again, and neither was a lone write.

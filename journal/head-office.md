@@ -40,7 +40,20 @@ had all of that before its own snapshot. So the core gained one question that on
 A backup that nothing follows is never pruned. A connected pair that lists that backup's snapshot, and lacks its writes, has decided against it. The next record
 says so, and `restore` then has one newest again. Dates are used only for `--keep`, the schedule and the alarm.
 
-The snapshot's name is the lock between the two nodes. It needs no message of its own, and a wrong guess about the other node only sends something twice.
+## Who sends
+
+The snapshot's name is the lock between the two nodes, and needs no message of its own. The other node takes over once nothing has arrived for a while.
+But six packs share the link and end together, so on a thin one that took a working sender for dead ([U551](bugs/U551-both-nodes-send-without-a-limit.md)).
+
+| Option | Verdict |
+|---|---|
+| Wait for as long as the packs take at `--limit` | Built first. It needs the operator to know the link |
+| Smaller packs, or one at a time | Any size is too large for some link, and a resumed sender reads for hours with nothing to send |
+| A heartbeat over the pair's link | A new message, and useless in a cut |
+| A heartbeat at the target | A depot deletes nothing, so a first backup of 20 days would leave 350,000 objects to list |
+| **A numbered claim at the target, whose time doubles whenever it would run out** | Chosen. A fast link writes none, and any other about a dozen at most. Only one node can create each, so a sender that was replaced finds that out, and stops |
+
+A sender that dies on a thin link is waited for about twice as long as its packs were apart, and the other node may look only after twice that.
 
 ## Pruning
 
@@ -84,6 +97,33 @@ So 0.7 of a link is met, and 0.7 of a disk that is faster than about 500 MiB/s i
 
 4 TiB that hold 60 MiB took 0.2 to 0.3 s. `--limit 2MiB` gave 1.9 MiB/s. In `make test-backups`, 100 pairs' first backups of 4 MiB were whole after 12 s, though the server was killed
 midway. Each then restored equal.
+
+### On a quiet machine
+
+`testing/backup-speed`, with a release build on 32 cores that ran nothing else. Both nodes shared a virtual disk that read 1,830 to 2,950 MiB/s, and the targets were in memory.
+The volume held 2 GiB, and the sales were 500 writes a second. Each figure is the range of three runs. The calm p99 was 2.2, 2.5 and, in one disturbed run, 11.1 ms.
+
+| Reads, and threads that pack | 1 Gbit/s: share | p99, ms | S3 unshaped: MiB/s | p99 | A folder: MiB/s | p99 |
+|---|---|---|---|---|---|---|
+| **3 of 128 KiB; 6** | 0.94 to 0.95 | 6.1 to 7.1 | 324 to 366 | 7.6 to 8.7 | 362 to 371 | 6.9 to 7.4 |
+| 8 of 128 KiB; 6 | | | 552 to 627 | 7.6 to 9.6 | 588 to 720 | 8.7 to 9.9 |
+| 8 of 256 KiB; 12 | 0.95 | 7.3 to 8.0 | 625 to 721 | 10.9 to 13.4 | 648 to 801 | 11.5 to 12.8 |
+| 8 of 1 MiB; 12 | | | 897 to 1,025 | 18.5 to 20.3 | 1,114 to 1,233 | 10.4 to 20.3 |
+
+4 TiB that hold 60 MiB took 0.42 to 0.53 s. So the link's target and that of holes are met, and **two are missed: the p99 is 2.8 times the calm one, and no variant reaches 0.7 of this disk.**
+
+- Deeper reads buy speed with the sales' latency. So a backup now uses them only while nobody writes, and one write ends that for ten minutes. Without sales, 1.5 GiB to a folder
+  went from 493, 536 and 562 MiB/s to 914, 926 and 1,031, in alternating runs of a development build on a busy machine. Beside sales nothing has changed.
+- Twelve threads were not taken. They need a limit of six uploads, to keep the bound on what is sent again, and twice the memory.
+- With both daemons, the sales and the sender on four cores, the p99 was 10.8 to 12.4 ms, and `nice 10` left it at 9.6 to 12.4. So it is not a wait for a core.
+- In memory, a backup at 110 MiB/s took the p99 from 0.8 and 1.2 ms to 2.2 and 1.3, and a snapshot alone did nothing. So the likeliest cause is that each of a sale's writes and syncs meets reads at the disk.
+  [A patch](../experiments/backup-yields-to-sales.patch) holds the reads back while a write is under way. No quiet machine was free to measure it, and under constant writes it caps a backup at about 100 MiB/s, so it is not in.
+- A third of the sender's CPU time for S3 is the MD5 that a bucket with object locks demands.
+
+`make test-backups`'s script, run again after the claims: 100 first backups were whole after 16 s, through a kill of the server, and each restored equal.
+HTTPS to MinIO is tested with an authority of the test's own, trusted and not.
+
+The inventory, the operator's key, a saved plan, `backup.toml` and `backup-key` were each saved in the ways that editors do, 112 in all. None was misread, and the last two now name the line of a mistake.
 
 ## Not done
 

@@ -53,6 +53,11 @@ overlapping write that is ahead of it.** The write says how much of the feed the
 
 A guest sees no feed, so it is asked about every write while the leader's own clients are writing too.
 
+## A guest's clients
+
+On a shared volume, the peer of a guest lets its own writes wait briefly for the guest's answer to a call (`liveness/roll_call.rs`). That answer follows every write
+that was in the guest's clients' sockets (`writes/calls.rs`).
+
 ## Attach
 
 - A failed disk's files are closed once its last operation has ended, on another thread, so that it can be unmounted. A disk that only hangs is kept, since it may come back.

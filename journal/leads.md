@@ -34,6 +34,14 @@ From reading the core:
 - Beside 0.2.0, one move of the service stopped sales for 82 s, on a very busy machine.
 - At a round trip of 200 ms, `verify` took 52 s for a nearly empty GiB.
 
+Seen while following the guide on two emulated guests of a crowded host, with caa3477a:
+
+- Twice, a standby whose data disk was unmounted with `--lazy` did not let go of it, in 120 s and in 25 s. It held 119 MiB, with two copies and a snapshot.
+  In the second run it logged a pause of its own process two or three seconds after each meeting, and so kept separating. Both nodes first read all their data
+  (`session/giving_up.rs`), so a turn of that reading may outlast the link's timeout there. With a nearly empty volume it let go within 8 s, and so it did on the host
+  itself with small copies. Mounting the disk again ended it.
+- `recover` of PostgreSQL had not ended after 300 s when the winner had a table of 200,000 rows, and took 87 s without that table.
+
 ## Repeated with a control: the operator's tools
 
 | Lead | Outcome | Test |

@@ -61,6 +61,48 @@ the backlog shrank, so that 1% loss split a real pair nine times in 20 s.
 - A peer whose disk stalls for 200 ms in every tenth write was kept with the default settings, and is now left. With `patience = "0s"` it is still kept.
 - Before Linux 6.15, a link that loses a few packets in a hundred is neither left for good nor quick.
 
+## Machines that stall now and then
+
+In [the storm](storm.md#500-pairs-the-answers), that rule split 46 of 200 uncut pairs. Their probes' record says why.
+
+- **It was seldom the writer's own stall.** Before 26 of the 332 splits, its own machine had stood still for longer than its peer's.
+- **It was mostly a burst.** By the probes, 36 of the 46 had stalls of over 0.1 s for at most 3.4 s of their worst minute, and ten for 7.5 to 15 s. Those ten limp, and the target says to leave them.
+- **Waits were counted that no client noticed.** The count began at 80 ms, and such machines have many waits of 80 to 100.
+
+[A replay](../experiments/replay-stalls.py) stretches each pair's stalls until the old rule splits it as early as it did. These are the pairs that each rule then splits. It is a model: a probe is no write.
+
+| Long waits may take | Counted from 80 ms | 90 | 100 |
+|---|---|---|---|
+| 1 s, and a twentieth of the time: the old rule | 46 | 39 | 36 |
+| 1.2 s and a thirteenth | 38 | 32 | 24 |
+| **Both 1 s and an eighth, and 2.5 s and a twentieth** | 36 | **29** | **20** |
+| A tenth of any 20 s | 42 | 37 | 32 |
+| A tenth of any minute | 27 | 17 | 15 |
+
+So **no rule meets both targets on those machines**: the last row is the least that keeps a tenth of a minute. And the tests want a dense fault left within 2 s of waits, which a burst cannot be told from.
+The third row is near what remains. It is one more account of the same kind. A wait now counts only if a client's write took over 0.1 s.
+
+**The price** is that a sparse fault, of an eighth to a quarter of the time, may take over a tenth of its first 20 s. It takes under a tenth of its first minute. The dense ones of the first table take 1.3 to 1.9 s of 20, as against 2 allowed.
+
+Real daemons were frozen for 7.4% (7.9%) of 20 s beside a limping disk, and for 5.5% (5.8%) at 30% loss: the median (worst) of three runs of `twinvol-bench stall --rate 3000`, ahead of the machine's other work.
+One run among three times as many jobs as cores had 10.3% and 14.3%, and the old rule's next run 7.7% and 6.2%. These were before the last row of the next table.
+
+I had expected the writer's own stalls to be a large part. A shorter first rest was not built: each try beside a limping peer costs 0.25 s, and 20 s have room for one.
+
+## A queue that passes for distance
+
+[U373](bugs/U373-a-very-narrow-link-holds-the-only-writer.md), with [real daemons](../experiments/narrow-link.sh) on a busy machine: through each node, with pauses of 2 and 100 ms, for 40 s.
+
+| Each on top of the last | Time in long waits, %, in each run | Longest, s |
+|---|---|---|
+| Before | 10, 27, 36, 37 | 1.5 |
+| The long rest after a try that was long, unless it ended as a cut; short waits count on a full link | 5, 6, 9, 11 | 1.7 |
+| A new try takes the shorter of this link's round trip and the last's | 4, 4, 7, 9, 11, 13, 16, 20 | 1.5 |
+| **It takes at most four times the last try's,** and a cut may have the long rest if the distance made it long | 5, 5, 5, 5, 5, 6, 6, 8 | 1.0 |
+
+The third row failed because a whole write crosses that bucket at once, after a silence, so the node took the link for cut. The first four runs of it looked like a fix.
+To keep the old round trip for good would never let a pair mirror again over a route that really is longer.
+
 ## One debt
 
 The node keeps six debts: of the oldest write and of all together, for the link, for the only writer's peer, and for any node's peer. To see which could go, each mechanism

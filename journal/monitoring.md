@@ -31,6 +31,11 @@ wait in the socket before a request is read. Their cost was not measured apart.
 
 **`make test` unpacks Prometheus and does not install it**, since Debian's package starts a service.
 
+## Names for those who come from DRBD
+
+If you come from drbd-reactor, `drbd_connection_state` is `state`, `drbd_peerdevice_outofsync_bytes`
+is `unmirrored_bytes`, and `drbd_device_written_bytes_total` is `disk_written_bytes_total`.
+
 ## Wrong guess
 
 I expected a forked node to show `DIVERGED` and `COPIES_HELD`. It shows `COPY_UNREADABLE` too, and rightly: the

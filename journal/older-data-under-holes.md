@@ -17,7 +17,7 @@ That data goes into a copy of those blocks alone (`versions/under_holes.rs`). Th
 ## What was tried
 
 - A first draft covered only the resync, and only blocks among the replica's changed ones. It missed merges, and the replica's own earlier writes. It also kept zeros, for which an operator would have had to release a copy.
-- For the start, the older blocks were first found by a second recovery without that commit. But a start vouches for all that it keeps, so a power loss before its first commit would have lost them. The store now reports them until a later *commit* vouches, and the copy is in that commit. `the_older_sale_outlasts_another_power_loss` sweeps the first 6 ms.
+- For the start, the older blocks were first found by a second recovery without that commit. But a start vouches for all that it keeps, so a power loss before its first commit would have lost them. The store now reports them until a later *commit* vouches, and the copy is in that commit. `the_older_sale_outlasts_another_power_loss` sweeps the first 6 ms. It passed by luck, since a torn commit counted too ([U520](bugs/U520-a-torn-commit-ends-a-doubt.md)).
 - The label: the draft called it a copy of writes in flight, which `fleet release --in-flight` takes unseen. A new field would be lost on its way through a node of 0.3.0. The listing's `salt` is 0 for every such copy, and every release stores it and passes it on, so 1 now means this kind. A node of 0.3.0 still shows it as writes in flight. The audit log has an ordinary `copy` entry, which 0.3.0 can read.
 - A wrong guess: `holes_that_last_are_read_ever_more_seldom` was taken to count the copy's own holes. It counted the sweep, which tries four times a second on a disk that fails every read and has been written to.
 

@@ -70,6 +70,31 @@ Each of the eight rules in `rules.rs`, broken by itself, fails within 300 seeds.
 
 The simulator, with the product switched over, found one more: the store failed at the first page that the disk could not read, where format 6 sells on through passing read errors. It now tries again.
 
+## Where the space goes, as of 829a8b69
+
+The 3% and the 1 GiB that [sizing](../docs/sizing.md#disk) asks for are for these:
+
+| Part | Size |
+|---|---|
+| The log of recent writes | 1/128 of the data, from 8 MiB to 64 GiB |
+| Room to empty that log into | At most as much again |
+| The map of blocks, which is stored twice | 0.2% to 0.6% of the data, and up to twice that kept free |
+| Checkpoints and the log's last records, also twice | 9 MiB and about 2% of the data, up to several GiB |
+| Space kept ready | 0.5% of the data, from 20 MiB to 640 MiB |
+
+A busy node's log grows to hold 45 s of writes, within a fifth of the free space, and shrinks again. Within that
+fifth, an idle node also writes up to 4 GiB of log ahead and keeps it, as long as the log stays under 1/32 of the data.
+So a full 4 TiB is fastest with 200 GiB free. With less, it writes more and absorbs shorter bursts.
+Space that a trim frees goes back to the file system within a minute, in whole MiB, and that of a
+`release` after one pass over the map. The files keep their lengths, so go by `du`, or by the metric
+`store_size_bytes`.
+
+A volume that lies in pieces of under 64 KiB, because it was converted or first written at random,
+is put in order. A node checks for that when it starts, and once a week. Allow days for 4 TiB.
+Meanwhile the files take up to 1/128 more.
+
+A block that the sweep cannot read keeps its old place until it is repaired or overwritten (`store/src/unmoved.rs`).
+
 ## What is left
 
 The product runs on it, and [converts](conversion.md) older stores.

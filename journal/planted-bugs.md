@@ -4,6 +4,8 @@ A check that has never failed proves little. `make planted` turns on each bug of
 `scripts/planted-bugs.toml` alone, and runs 300 seeds of the simulator's random schedules, the named tests (the
 simulator's incidents and stories, and the store's) and then more seeds, until one fails. With `FLAGS='--drill 1'` it runs the drill too.
 
+A bug's `test` is tried before all that, to save time. [The last run of the whole list](checks-0.4.0-last.md#the-planted-bugs) found three that nothing caught.
+
 A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches in the product
 would have put the bugs into its source, and patch files break on every nearby edit. `make test`
 fails if a substitution no longer applies exactly once, or does not compile.

@@ -1,6 +1,6 @@
 # The promises as they were drawn, and what each fix cost
 
-This is the list as of 310ae4ea. [The present list](../docs/promises.md) has the same numbers, with each fix folded into its promise's sentence, and the limits
+This is the list as of 310ae4ea. [The present list](../testing/promises.md) has the same numbers, with each fix folded into its promise's sentence, and the limits
 that remain are in [the guarantees](../docs/guarantees.md). Compare the two to see that no promise has been dropped or weakened.
 
 The 104 rows were drawn at commit fd06d48 from the requirements, the README, `docs/`, the command help and the man pages, without reading the

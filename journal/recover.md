@@ -39,6 +39,13 @@ One table of ten million rows, with 205,000 changes, through real nodes. These a
 | PostgreSQL | 35 s | 100 MiB |
 | SQLite | 104 s, of which 60 are `quick_check` | 49 MiB |
 
+## The gaps of foreign keys and triggers
+
+| Gap | What is listed, without SQL |
+|---|---|
+| A changed table has an `ENABLE ALWAYS` or `REPLICA` trigger or rule, a deferrable exclusion constraint, or a foreign key of a computed column or of one partition | Its changes, as `unforeseen` |
+| A foreign key has values that only the database can compare, such as a date with a timestamp, an interval, or `'007'` with 7, and some row at its other end is in conflict | Each change that it could tie to that row, as `unlike_key` |
+
 ## Wrong guesses
 
 - Run just after two sides had met, `recover` was refused in half of the drill's rounds, since the replica was not whole yet. It now waits.

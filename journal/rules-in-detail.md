@@ -1,7 +1,7 @@
 # The rules in detail, and why each limit is unavoidable
 
 The guarantees had grown to 9,700 words, since each fix added its mechanism and its thresholds, and no auditor could use them. They were cut to
-[a summary](../docs/guarantees.md) and [one list of promises](../docs/promises.md). This is their text as of 310ae4ea, kept for the thresholds, and for
+[a summary](../docs/guarantees.md) and [one list of promises](../testing/promises.md). This is their text as of 310ae4ea, kept for the thresholds, and for
 [the two runs](#limits-that-no-two-nodes-can-avoid) that show each limit to be unavoidable. It is not kept up to date.
 
 ## Four rules

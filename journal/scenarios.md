@@ -1,6 +1,6 @@
 # Scenarios and the tests that hold them
 
-The tests' names are as of 310ae4ea. [The promises](../docs/promises.md) give the present checks.
+The tests' names are as of 310ae4ea. [The promises](../testing/promises.md) give the present checks.
 
 Run a test by the start of its name: `cargo test --workspace NAME`. Those marked † use real processes
 (`testing/incidents`). Most of the others are simulated (`testing/sim/tests`), where the
@@ -228,4 +228,4 @@ These are in `holds.rs` and `openings.rs`, under `testing/sim/tests/incidents`. 
 | | The unit outlives the data disk, and a planned move drops no file | The incidents in `guide.rs`† |
 | | The pages follow the state, and show markup as text | `a_nodes_page_follows`†; `the_fleets_page_needs_only`† |
 
-[promises.md](../docs/promises.md) gives the checks for each promise. `make planted` shows that these checks can fail: see [planted bugs](planted-bugs.md).
+[promises.md](../testing/promises.md) gives the checks for each promise. `make planted` shows that these checks can fail: see [planted bugs](planted-bugs.md).

@@ -50,6 +50,26 @@ These are single runs of the installed scenarios, on emulated guests of a busy h
 
 The first scenario's own check was wrong, since it lacked a password. That gave the alarm "has not passed since the start", and stopped nothing.
 
+## The exact rules, as of 829a8b69
+
+An optional unit starts once the others have, and nothing waits for it. What belongs to it alone is optional too. If it ends, it is
+started again, at most every 10 s, unless it is `Type=oneshot`. Both nodes warn with `UNIT_FAILED` until it has run for 30 s.
+At a stop it has 10 s, and is then killed. `set` refuses one that another member needs or is ordered after, as a target is after what it pulls in.
+It still shares the volume's space and the machine, so limit it, as with `MemoryMax=`. Between two sellers, its writes count as sales.
+
+| The check | What happens |
+|---|---|
+| Has not passed for 30 s | `NOT_SERVING` on both nodes |
+| Still fails, and the units have done no work for 60 s | They get 10 s to stop, and are killed. That is a failure, so the service is restarted, and moves after three. A `move` or `stop` after the alarm kills them likewise, if they have been still for 20 s |
+| Fails while they compute, read, write, or wait for a core or the volume | Only the alarm. So a unit that spins is not restarted |
+| Has not passed since the start | Only the alarm. So neither a long recovery nor a wrong command stops anything |
+
+Work counts for the members and for any other program with a file open on the volume, but not for optional units.
+Computing is sampled every 2 s, so units that only answer a few reads from memory can pass for still.
+
+- If no unit has the volume open, as when QEMU has been fenced, both nodes raise `NOT_SERVING` after 4 s. After 60 s that is a failure, as a hang is. Any holder on the seller passes for a unit.
+- For a check, any write to the volume counts as work, but a read, or a wait for a slow disk, does not. Between two sellers, a guest's boot counts as sales.
+
 ## Beside 0.3.0
 
 Its notes and settings ignore unknown fields. A `null` for the mount would have made a note unreadable, and two linked nodes would have counted as apart, so the mount is empty

@@ -23,6 +23,17 @@ The members are recorded at `set`. The runner asks again every 30 s what they pu
 
 `judge` lists the good states, so one that a later systemd adds is bad. A bad state must be seen twice, 2 s apart. A unit that stays `activating` is left to systemd's own timeout, since a database may be recovering. One whose main process has crashed has nothing to finish, so its other processes are killed after 30 s, and not after PostgreSQL's hour.
 
+## The exact rules, as of 829a8b69
+
+A unit is the service's *own* if it is bound to a member, or if nothing else on the machine pulls it in.
+One with `DefaultDependencies=no` or a D-Bus name must be bound. `set` names the services that stay
+free, so add `--start` for any of those that uses the volume. Repeat `set` when a member's dependencies change.
+
+A unit serves while systemd calls it active or reloading, and it is not frozen. So does a `Type=oneshot`
+unit that has done its work or is skipped by a condition, and any other skipped unit that you have not named. In any
+other state it raises `NOT_SERVING` on both nodes within 4 s. If a unit that the service needs has
+crashed, and its other processes have not ended after 30 s, they are killed.
+
 ## The guard
 
 | Option | |

@@ -186,7 +186,46 @@ The same rule kept 19 cut pairs from being level for good within 30 s of the las
 So the office's own 4 cores were probably short, but it had no meter. It needs 1.5 ms of CPU for each node: 31% for the handshake's arithmetic, 28% for threads, their pages and the allocator, and 6% for JSON.
 No one part would have saved the worst survey, so nothing was changed. One event loop in place of a thread for each node should gain about a quarter, and leaving out P-384, which no node chooses, 7%.
 
+## 500 pairs again: the question
+
+[The rule for leaving](leaving.md#machines-that-stall-now-and-then) has since changed, on a model that was made from the probes. Only machines that stall apart can say:
+
+1. Does the default now split any uncut pair?
+2. If so, what had its client suffered? The storm now records each wait of over 0.1 s. A split is needless if those took under a tenth of the minute.
+
+A few couples of machines had most of the splits, so fewer machines might miss them all. The run is therefore the same: 500 pairs on 100 machines, and the office. It was rehearsed in three network namespaces.
+
+## 500 pairs again: the answers
+
+[The record](storm-runs/500-pairs-again/report.md) has the conditions. It took 121 core-hours. Nothing was lost or misread, and no pair with one writer diverged.
+A first start was given up before any load: the office's queue of 128 had dropped callers from five machines. That is mended.
+
+The hosts withheld as much as before, 14% on average. But their stalls were longer: the median machine had 24 of over 30 ms where it had 9, and the longest was 884 ms where it was 469. So the two runs do not show what the new rule gains.
+
+**1. The default still splits uncut pairs:** 43 of 200, 367 times. They were alone for 2.3% of the time, and the worst for 31%.
+
+**2. Few of those were needless.**
+
+| In its worst minute, the client's waits of over 0.1 s took | Uncut pairs | That split |
+|---|---|---|
+| Under 5 s | 67 | 0 |
+| 5 to 6 s | 17 | 6, 22 times |
+| Over a tenth | 116 | 37 |
+
+In the 6 s before a pair's first split, such waits had taken 2.7 s at the median, and 1.2 at least. That is far more than the probes suggest, so [the replay](leaving.md#machines-that-stall-now-and-then) probably makes these machines look sounder than they are.
+
+What else it showed, none of which is fixed:
+
+- **The other target is missed too.** 66 pairs with one writer stayed through a minute of over a tenth. For 41, the host withheld at least as much from the writer's own machine, which leaving cannot cure. For 25 it was the peer's, and the worst minute had 51 s.
+  A machine that stands still silences its link, so that may be [U530](bugs/U530-brief-stalls-of-a-link-never-add-up.md). A writer whose own commits are late also excuses its peer's. Neither was traced.
+- **One uncut pair with two writers diverged,** while the host withheld three quarters of one machine. Its writer had waited for 5.7 s of 6.
+- **Lossy links came back later.** 32 of their 340 resyncs were among the slowest tenth, where it was 2. Their logs show rests of seconds, which is the price of [U373's fix](leaving.md#a-queue-that-passes-for-distance).
+- **`fleet status` took 2.8 s at the median, and over 2 s in 111 of 145 surveys.** Once it missed seven running nodes. It takes less CPU than before, so the office's host is suspected, but the office still has no meter.
+- **One write waited 5.9 s,** on a busy pair whose machine stood still for 0.9 s at a time.
+
 ## Where the time goes
+
+This is of the first run on 100 machines.
 
 Seconds, over the 20 flaps that were neither blips nor meant to be interrupted. Each is the median flap's, for cut pairs with one writer.
 

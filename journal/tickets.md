@@ -42,6 +42,21 @@ Refusing such processes on every new node was rejected: a program that makes a p
 - `first_of_program` takes a fork with its parent's command for that parent's worker. Without the name, all of init's orphans would be one program. Without the function, fio's jobs could not share the plain name. A wrong guess lets two forks of one command write together.
 - `kin_of` takes any fork for a possible heir of a fenced process's cache. A wrong guess refuses, and a ticket gets past it.
 
+## The exact rules, as of 829a8b69
+
+| Client | Without a ticket |
+|---|---|
+| On the Unix socket | Opens |
+| On local TCP, as the daemon's user, or beside a daemon that runs as root | Opens |
+| On local TCP otherwise, on another host, or outside the daemon's PID namespace | Is refused |
+| A forked process, while a fenced process lives | Is refused, unless its own program has been let in since |
+| A process that may have been forked by one that has since ended and lost the hold | Is refused until it restarts, unless its own program has been let in since |
+| A process that is older than the node's rebuilding or restore | Is refused until it restarts, unless the node still knows it |
+
+The fence of an `nbd-client` lasts until the next boot or `hold --unfence`, and stops only forked
+processes. Where `/proc` has `hidepid`, each process counts as a program of its own and as a fork, and
+its age is unknown. Use a ticket there, and for a program that goes on forking and ending with its cache.
+
 ## What is left
 
 The plain name protects a process, and not a cache. A resumed guest and one that boots send the same bytes from a new process, and a local proxy's clients all look like that proxy. The age of a process that `/proc` hides is unknown. Two nodes that are both rebuilt look like a new pair.

@@ -47,6 +47,24 @@ Leaving out all writes up to the report that ends the recovery was tried first. 
 On emulated guests, one run each, `quiet_seller` kept the first seller by 250 against 0, although the other had written over 1,000 times. In `frozen_in_two_cuts` the woken seller made way by 131 against 14.
 The first try of `quiet_seller` failed. Its database had only `After=` on the replaying unit, started beside it, and came up first, so the replay counted. It now has `Wants=` too. That run shows the limit on real units.
 
+## Sales before a unit is up
+
+Debian's PostgreSQL answers tills some seconds before systemd calls it started. Those sales passed for a recovery, and lost to a sleeper's one write in flight ([U400](bugs/U400-a-database-sells-before-it-has-started.md)).
+The units' states and files cannot tell the two apart. But a write can only be a sale while a client waits for it, and the kernel knows the clients.
+
+| Option | |
+|---|---|
+| Count from the first pass of `--check` | The default has no check |
+| Keep tills from the address until a unit is up | True by construction, but a hung `ExecStartPost=` would stop all sales |
+| Let neither make way during a start | The sales would still not count once it has ended |
+| Let a sleeper make way | A suspended machine does not know that it has slept |
+| Count for good from the first connection | PostgreSQL accepts a till to say that it is starting up, so the whole recovery would count |
+| Look in the runner, which knows each socket's unit | An upgrade leaves 0.3.0's runner running, and that was the one in the failure |
+| **Count while a listener that the start has opened holds an accepted connection from another machine** | Chosen |
+
+The daemon reads `/proc/net/tcp` once before a start, and at each of the runner's reports during it, on that connection's thread. A daemon that has restarted meanwhile takes the connections at the service's address.
+Connections within the machine are left out, since units talk to each other during a recovery. A till that is turned away, or that connects for each sale, counts for the share of the looks that find it.
+
 ## Without the link
 
 Each seller's ARP questions carry its count. What is heard is never newer than the truth, and a count only grows while the address answers, so the two do not both make way.
@@ -54,6 +72,36 @@ The count is in the target hardware address, after two bytes that mark it, so a 
 
 It is repeated in the padding, as milliseconds, where 0.3.0's runner sends and reads it. So a seller's old runner, which an upgrade leaves running, works for the new daemon.
 A daemon of 0.3.0 sends a time there, so a node makes way only for a peer that has been seen to count writes.
+
+## The exact rules, as of 829a8b69
+
+- With `--fence`, a node that starts without word from the other first runs that command, every 10 s
+  until it succeeds. The command is ended if the link returns.
+- A node that has heard the address answer is a standby, even if it was the last seller. It refuses
+  `start --force` while the address answers.
+- A node that has heard that it is behind never starts unasked, even after a boot.
+- If the seller's daemon was stopped cleanly, or the service has an address, the standby allows that
+  daemon 90 s more to come back.
+- After three failures, the service moves once if the other node is level, and is then tried every
+  30 s.
+- A seller that was frozen, and wakes after a takeover, is stopped before it writes if it meets the
+  other node within 2 s. Otherwise it sells until it meets that node, or hears it answer at the address.
+  Then the one that has written less stops. Each seller's ARP questions say how much it has written.
+- A unit that waits for its restart raises `NOT_SERVING` on both nodes. After three crashes in a row,
+  that lasts until it has run for 30 s.
+- A seller asks every 2 s whether another machine has its address. If so, or if its network card has
+  no link, both nodes raise `SERVICE_UNREACHABLE`.
+- A linked standby asks for the address every 2 s too. After 6 s without an answer both nodes raise
+  `SERVICE_UNSAFE`, since a cut would then pass for the seller's death.
+- Each ARP question is sent both from 0.0.0.0 and from the node's own address, since a switch may drop the first kind.
+  A router may answer the second kind for any address, so that answer counts only from the card whose questions the runner has heard, in this run or an earlier one.
+- When two sellers meet, the one that has written less since it last stood by stops, unless the other has failed three times.
+  The pair is diverged, and both versions are kept. twinvol counts writes, and
+  not sales. A start's writes count only once a unit is up and running, so a database's recovery does not. A unit that has no file
+  open on the volume is not enough while one that has is still starting. So let a database tell systemd when it is ready, as with `Type=notify`.
+
+A seller that fails during a cut reserves the address between its tries, since the standby lacks its sales. A standby without its link raises `NOT_SERVING` after 30 s without the
+seller's ARP questions. A command that still waits once `NOT_SERVING` is raised gives way to the next one, and a `move` or `stop` calls off a start that has taken 20 s.
 
 ## Left open
 

@@ -173,11 +173,52 @@ Connected, the follower's write, the even load and saturation with b in memory a
 | Fetch | 2.7 | a: 1.0; 2.3; 2.6. b: 0.9; 1.9; 2.2 | computing 2.4, disk 0.8, link 0.5 | **computing 6.7**, link 1.7, disk 1.6, client 1.1 | 97; 88; 90% |
 | Diverged | 4 | | computing 1.4, disk 0.9, link 0.4 | disk 2.7, computing 2.0, link 2.0 | 96; 89; 90% |
 
+### The release, beside three earlier builds
+
+143aab1f has [lulls](lulls.md), [brief turns](lighter-turns.md) and [hashes on the disks' threads](off-the-loop.md). It took turns with the others on an idle machine of 32 cores, three times, with
+[the benchmark's commands](../docs/benchmark.md#this-release). All are plain release builds, and none was traced, so the stages above are the latest. Its third round waited 13 s for the host, and all others under 1.5.
+
+| Lived-in, b on tmpfs; each run | 829a8b69 | 143aab1f |
+|---|---|---|
+| The database's p99, ms: connected | 29, 151, 3.0 | 2.5, 3.8, 2.3 |
+| separated | 211, 75, 3.3 | 4.5, 2.7, 2.8 |
+| resync | 7.6, 5.3, 9.5 | 5.8, 6.0, 5.3 |
+| fetch | 66, 14.8, 8.7 | 19.1, 8.6, 13.4 |
+| diverged | 5.6, 6.9, 5.2 | 4.7, 5.1, **85** |
+| copy held | 3.7, 8.6, 4.1 | 11.1, 4.0, 9.4 |
+| rejoin | 5.2, 26, 5.6 | 12.5, 6.0, 8.1 |
+| Time to level, s | 2.2, 1.9, 2.9 | 2.6, 1.8, 2.0 |
+| The fetch, s | 3.5, 2.4, 3.2 | 3.7, 4.0, 4.4 |
+
+**The p99s' ranges overlap in every phase, so this shows no gain,** and the fetch is longer. The earlier build's slow first phases were not traced; it had 2.8 ms there in the runs above.
+
+The older two cannot open a forged store, so these have fresh volumes, and both nodes on the one disk. They had one turn of `write-path`, and the release two.
+
+| Median (worst) | `baseline` | 0.3.0 | 143aab1f |
+|---|---|---|---|
+| The database's p99, ms: connected | 11.3 (18.4) | 8.5 (8.9) | 6.6 (6.8) |
+| separated | 3.3 (4.2) | 5.3 (6.2) | 5.2 (5.8) |
+| resync | 7.1 (9.3) | 14.7 (15.3) | 12.5 (13.4) |
+| fetch | It keeps no replicas | 24 (32) | 22 (40) |
+| diverged | 21 (24) | 986 (2,365) | **2,157 (5,528)** |
+| copy held | 64 (561) | 1,173 (1,886) | **1,908 (5,302)** |
+| rejoin | 7.6 (11.2) | 84 (239) | **382 (4,848)** |
+| Time to level, s | 4.2 (4.7) | 2.5 (3.0) | **6.1 (6.1)** |
+| One write, p50, µs: leader | 575 (645) | 966 (979) | 849 (1,539) |
+| follower | 623 (624) | 1,053 (1,221) | 930 (1,238) |
+| separated | 321 (347) | 521 (529) | 473 (594) |
+| Saturated, writes/s | 59,000 (53,900) | 34,200 (34,100) | 45,400 (40,700) |
+| with b in memory | 64,900 (58,200) | 51,900 (48,900) | 69,400 (62,000) |
+
+**The first version is still the quickest for one write,** and on one disk. A divergence with replicas puts four times the database's load on that disk, and both later builds then fall behind.
+The release did so in two runs of three, and further than 0.3.0, which was not traced. Its resync takes over twice as long there, for a little less p99.
+
 ## What stands in the way
 
 - **In the worst phase, the one event loop.** Both loops are 97% busy in every run's fetch. In the worst run the slowest writes spent 27 ms before the node even read them or in the client, 13 in its turns and 8 on the link, and 1 on the disk.
 - **In a resync on an idle machine, the disk:** commits and saves run back to back, beside the resync's reads.
-- **At full size, the pace.** The resync is 19 times its limit, and was 6 times before this round, when the source's loop was 97% busy at 313 MB/s. So a bolder pace alone would not come near twice the limit. The blocks' work would have to leave the loop.
+- **At full size, the pace.** A fixed window moves 168,000 blocks/s, which would meet the target, but at a p99 of 8.6 ms. The goal of 3 ms holds a calm machine to [54,000](lulls.md#figures).
+- **Three syncs in a row** in a divergence, which cost about 4 ms of p99 with no fetch at all.
 
 ## What did not work
 

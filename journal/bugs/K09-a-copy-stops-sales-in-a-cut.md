@@ -1,6 +1,6 @@
 # K9: An unreleased copy fills the disk, and stops sales in a cut
 
-Status: [a limit of room](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: [a limit of room](../../docs/sizing.md#disk)
 Found by: a review of 0.2.0's own records. It is what is left of [S9](S09-a-waiting-copy-fills-the-disk.md).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: fixed; on a shared volume it is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: fixed; on a shared volume it is [a limit that no two nodes can avoid](../../docs/clients.md#limits)
 Found by: a review of the known limits.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # K25: Two writers diverge on a sound but distant link
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../docs/guarantees.md#limits-that-a-better-system-could-avoid)
+Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
 Found by: a review of the known limits.
 
 ## How it showed

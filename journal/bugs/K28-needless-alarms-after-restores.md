@@ -1,6 +1,6 @@
 # K28: False divergences after an `accept` or a restore, and an unchecked memo (K31)
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../docs/guarantees.md#limits-that-a-better-system-could-avoid)
+Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
 Found by: a review of 0.2.0's own records. [N74](N74-needless-refusals.md) has both stories.
 
 ## After an `accept`: fixed

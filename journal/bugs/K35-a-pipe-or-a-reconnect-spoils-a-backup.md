@@ -1,6 +1,6 @@
 # K35: A pipe can spoil a chain, and a reconnect tears `NAME@now`
 
-Status: fixed; what is left is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: fixed; what is left is [a limit that no two nodes can avoid](../../docs/backups.md#every-night)
 Found by: a review of the documents.
 
 ## How it showed

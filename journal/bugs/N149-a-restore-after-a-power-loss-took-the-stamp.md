@@ -47,7 +47,7 @@ No release has the stamp, and an older version ignores it.
 
 ## What it cannot do
 
-If a snapshot takes the memo's disk back, the stamp goes with the memo, and a backup of the same moment that is written over the data without its times goes unnoticed. That is X3 in [promises.md](../../docs/promises.md).
+If a snapshot takes the memo's disk back, the stamp goes with the memo, and a backup of the same moment that is written over the data without its times goes unnoticed. That is X3 in [promises.md](../../testing/promises.md).
 The memo's time is late there, and the failed attempts reported it. But take a node that idles from the backup's moment, takes a write, and loses power within the save, as in [N172](N172-a-power-loss-within-a-save-of-the-memo.md).
 It too has the backup's contents under late times, beside an untouched stamp that names the backup's save. It has lost nothing and must sell, so no rule can serve both.
 If the stamp cannot be written while the memo can, the sales go on, and the stamp may vouch for an older memo until a save reaches it.

@@ -1,6 +1,6 @@
 # S9: A copy that waits for the auditor fills both disks
 
-Status: fixed in part; the rest is [a limit of room](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: fixed in part; the rest is [a limit of room](../../docs/sizing.md#disk)
 Found by: an operator's trial, with disks half as large again as the volume.
 
 ## How it showed

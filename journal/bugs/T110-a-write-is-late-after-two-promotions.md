@@ -1,6 +1,6 @@
 # T110: A paused node's write fails after two promotions on its peer
 
-Status: [a limit that errs on the safe side](../../docs/guarantees.md#limits-that-a-better-system-could-avoid)
+Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
 Found by: fresh schedules, as seed 9201269 `--swarm`.
 
 ## How it shows

@@ -1,6 +1,6 @@
 # T247: A change in a log that 0.2.0 has retired is logged again
 
-Status: [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
 Found by: an independent test of the operator's tools.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # T50: Two full disks and a copy: a trim brings no sale back
 
-Status: [a limit of room](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: [a limit of room](../../docs/sizing.md#disk)
 Found by: an independent test of full disks.
 
 ## Cause

@@ -23,6 +23,10 @@ Two cuts leave the link [30 ms of patience](../leaving.md), and one lost packet 
 
 By the same rule, one hiccup of 0.5 s would split a pair just after one cut, which was not tried. So that promise holds only once the whole patience is back.
 
+## Why it stays
+
+A link that is cut every few seconds must not get 0.3 s each time, or that takes over a tenth of the writer's time. Just after two cuts, a lost packet's silence looks like the third.
+
 ## Test
 
-It has none. `every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_now_and_then` begins with the whole patience.
+`every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_after_two_cuts` is expected to fail.

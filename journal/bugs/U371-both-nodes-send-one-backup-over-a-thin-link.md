@@ -13,7 +13,7 @@ A node takes over once no object has arrived for 15 s, or for `--every`. Six pac
 
 ## Fix
 
-It also waits for as long as those packs take at the limit. A link that is thin without a limit still does this, and the manual says to set one.
+It also waits for as long as those packs take at the limit. That left a link that is thin without a limit, and [U551](U551-both-nodes-send-without-a-limit.md) has replaced this rule.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # U373: A very narrow link holds the only writer for a third of its time
 
-Status: open
+Status: fixed
 Found by: the independent check of 0.4.0's promises, at 8fc41983. It breaks G60, and loses nothing.
 
 ## To see it
@@ -11,9 +11,14 @@ In five runs of 40 or 60 s, waits of over 0.1 s took 23 to 40% of the time, wher
 
 ## Cause
 
-Not traced. The log shows a meeting every 2 to 3 s, where the architecture says 10 s beside a fault that has used up the patience. Each ends with "the other node answers, but too slowly".
-That bucket queues up to 5 s of data, so the round trip is long, and the waits may count as the link's due.
+A try at a bad link was taken to cost 30 ms, so the node tried every 1.4 s. But each limit allows for the distance, at up to 16 times the kernel's shortest round trip.
+A new connection measured that behind what the last try had left in the queue. So a try took 0.2 to 1.6 s. And waits of under 0.3 s were never counted, since each passed for one lost packet.
+
+## Fix
+
+While the link lacks some of its patience, the round trip counts as at most four times what it did in the last try. A try that is a long wait even so is followed by the rest of 10 s, as beside a slow peer.
+Short waits count if the link is seen to be full. [Leaving a slow peer](../leaving.md#a-queue-that-passes-for-distance) has the figures.
 
 ## Test
 
-It has none. The simulator's `a_narrow_link_hardly_freezes` passes.
+`a_narrow_link_with_a_long_queue_hardly_freezes_the_only_writer` was frozen for 9.5 s of 20 before. [`narrow-link.sh`](../../experiments/narrow-link.sh) runs real daemons.

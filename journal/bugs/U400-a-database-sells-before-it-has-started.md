@@ -1,6 +1,6 @@
 # U400: A database sells before systemd calls it started, and loses to a seller that wakes
 
-Status: open
+Status: fixed
 Found by: the installed scenario `beside_the_last_runner`, which failed so in its only run since [U73](U73-a-recovery-outweighs-a-quiet-seller.md)'s fix.
 
 ## How it shows
@@ -13,10 +13,14 @@ and within a second the standby's start was called off, although it had confirme
 By the two guests' logs, this is the second limit of U73: the standby's writes counted as a recovery, and the sleeper had one in flight. The audit entry with the two counts was not saved.
 The standby's runner was 0.3.0's, but this release's would judge alike, since the only unit with the volume open was still starting. So `frozen_in_a_cut` and `suspended_in_a_cut` can meet it too.
 
-## What could mend it
+## Fix
 
-A check that passes shows that the units can sell. The runner could try `--check` during a start, and count the writes from its first pass. Without a check the two cases look alike.
+A start's writes also count while its units hold a connection from another machine. The daemon sees that, so it holds beside 0.3.0's runner too. [The design](../two-sellers.md#sales-before-a-unit-is-up) has the options.
 
 ## Test
 
-Installed, `beside_the_last_runner`, whenever the seller wakes within those seconds. It is unchanged.
+`sales_to_a_till_count_before_systemd_calls_any_unit_started`, and `a_recovery_does_not_count_beside_connections_that_are_no_tills` for the other side. Installed, `sold_in_a_start` keeps the unit starting, and so does not depend on when the seller wakes. `beside_the_last_runner` is unchanged.
+
+## Cost
+
+Before any unit is up, sales to a client on the same machine, or not by TCP, still do not count. A recovery counts while a unit keeps a till waiting on an accepted connection.

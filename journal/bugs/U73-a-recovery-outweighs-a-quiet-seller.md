@@ -26,8 +26,8 @@ During a start the runner reports whether a unit is up that may be the writer. U
 Two pairs of runs still look alike, and are a limit. The first seller has made one sale in each, and the other node writes 100 times.
 
 - A unit of that node is up, and has the volume open. In one run the writes are housekeeping, or the recovery of a database that systemd calls started at once. In the other they are sales. The second node goes on.
-- Only a unit that is still starting has the volume open. In one run it recovers. In the other it sells, and its `ExecStartPost=` hangs. The first node goes on.
+- Only a unit that is still starting has the volume open. In one run it recovers. In the other it sells, and its `ExecStartPost=` hangs. The first node goes on. Since [U400](U400-a-database-sells-before-it-has-started.md), that needs a till on the same machine.
 
 The units' states, their open files and the writes are the same within each pair. `a_seller_that_is_outwritten` shows that the loser's version stays.
 
-The runner looks every 250 ms, so the count can begin that much early or late. With 0.3.0's runner, nothing counts until the start has ended.
+The runner looks every 250 ms, so the count can begin that much early or late. With 0.3.0's runner, only a connected till makes a start count.

@@ -9,4 +9,4 @@ It now takes the free space away before each write. The seed and the checks are 
 ## The package's stand-in for systemd
 
 `packaging/check-upgrade` failed since the package also restarts the backups' units: its `systemctl` listed the daemons' units for any pattern. It now lists them only for their own.
-Its checks are the same. Nobody else has read this change.
+Its checks are the same. [Somebody else found it stricter](0.4.0-second-check.md).

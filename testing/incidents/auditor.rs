@@ -9,13 +9,13 @@ use twinvol_rig::{Node, PATIENCE, Pair, Side, run, tied_command};
 use crate::support::*;
 
 /// The volume, mounted on that node.
-struct Live {
+pub(crate) struct Live {
     point: MountPoint,
     _volume: FuseFile,
 }
 
 impl Live {
-    fn new(node: &Node, mkfs: Option<&str>) -> Live {
+    pub(crate) fn new(node: &Node, mkfs: Option<&str>) -> Live {
         let (volume, point) = (FuseFile::new(&[&node.uri().to_string()]), MountPoint::new());
         mkfs.inspect(|mkfs| {
             drop(tool("sh", &["-c", &format!("{mkfs} -q $0"), text(&volume.path())]))
@@ -27,7 +27,7 @@ impl Live {
     }
 
     /// What it does to names and inodes stays in the journal.
-    fn run(&self, script: &str) {
+    pub(crate) fn run(&self, script: &str) {
         tool("bash", &["-ec", &format!("cd \"$0\"; {script}; sync -f ."), text(&self.point.0)]);
     }
 }

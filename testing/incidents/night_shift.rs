@@ -6,6 +6,7 @@ use serde_json::json;
 use twinvol_rig::PATIENCE;
 
 use crate::audit::{assert_one, settled};
+use crate::auditor::Live;
 use crate::support::*;
 use crate::takeover::StandIn;
 
@@ -72,4 +73,55 @@ fn the_fleet_says_who_sells_and_moves_the_service() {
     assert_mentions(&moved, "it runs on b");
     assert_eq!(sellers(), json!(["b"]));
     assert_mentions(&york.a.run("audit", &[]).ok(), "asked by kim");
+}
+
+#[test]
+fn a_blank_volume_is_left_to_the_node_and_the_refusal_says_so() {
+    let fleet = Fleet::new();
+    let york = fleet.enlist("york", depot());
+    Record::written(&york.a, 0..10);
+    york.nodes().iter().for_each(|node| node.stop());
+    fs::remove_dir_all(data_dir(&york.a)).unwrap();
+    york.a.start();
+    let accept = || fleet.run(&["accept", "york", "--timeout", "30s", "--yes"]).refused();
+    twinvol_rig::wait_until("a has stopped looking", || !accept().contains("still looking"));
+    assert_mentions(&accept(), "log in to that node");
+    assert!(!accept().contains("--blank"));
+}
+
+#[test]
+fn a_file_settles_a_copy_unless_either_node_has_mounted_an_earlier_state_of_it() {
+    let fleet = Fleet::new();
+    let york = fleet.enlist("york", depot().cuttable().size_bytes(64 * MIB));
+    let (a, case) = (Live::new(&york.a, Some("mkfs.ext4")), MountPoint::new());
+    york.separate();
+    let b = Live::new(&york.b, None);
+    a.run("echo a >>sales");
+    b.run("echo b >>sales");
+    york.rejoin("diverged");
+    york.wait_for_replicas();
+    let look = |name: &str| {
+        york.b.run("mount", &[name, text(&case.0)]).ok();
+        york.b.run("unmount", &[text(&case.0)]).ok();
+    };
+    look("a");
+    a.run("echo later >>sales");
+    resolve(&york.b, "b", &["--disconnect-clients"]).ok();
+    drop(a);
+    york.wait_for("connected");
+    let (copy, list) = (copy_of(&york.a, "a"), york.scratch().join("sales.csv"));
+    let settle = || {
+        let words =
+            ["settle", "york", copy_id(&copy), "--evidence", text(&list), "--timeout", "30s"];
+        fleet.run_beside(&york.a, &words)
+    };
+    fs::write(&list, "a").unwrap();
+    assert_mentions(
+        &settle().refused(),
+        "on b: nothing was settled, since a's version had other writes",
+    );
+    look(copy_id(&copy));
+    fs::write(&list, "a, later").unwrap();
+    settle().ok();
+    assert_eq!(copy_of(&york.b, "a")["settled"]["evidence"]["name"], "sales.csv");
 }

@@ -273,6 +273,42 @@ fn a_store_that_refuses_or_is_away_gives_a_clear_error_and_an_alarm_and_stops_no
 }
 
 #[test]
+fn over_https_a_store_gets_backups_only_if_this_machine_trusts_it() {
+    let (pair, mut office) = (depot().start(), HeadOffice::start());
+    let authority = office.turn_to_https();
+    let as_york = |arguments: &[&str]| {
+        run(office.at_depot_as("york", arguments).env("SSL_CERT_FILE", &authority))
+    };
+    write_noise(&pair.a, 0..20);
+    as_york(&["backup", "set", dir(&pair.a), "--to", YORK]).ok();
+    assert_mentions(&send_to(&office, &pair.a).refused(), "is not trusted");
+    assert!(office.mc(&["find", "hq/depots"]).is_empty());
+
+    as_york(&["backup", "run", dir(&pair.a)]).ok();
+    write_noise(&pair.a, 5..6);
+    as_york(&["backup", "run", dir(&pair.a)]).ok();
+    as_york(&["backup", "check", YORK]).ok();
+    let new = depot().start();
+    as_york(&["restore", dir(&new.a), "--from", YORK, "--yes"]).ok();
+    let image = new.scratch().join("restored.img");
+    new.a.run("export", &[text(&image)]).ok();
+    assert_equal(&image, &pair.a);
+}
+
+#[test]
+fn a_mistake_in_the_stores_key_is_named_by_its_line_and_not_quoted() {
+    let pair = depot().start();
+    set_folder(&pair, &[]);
+    let key = "access_key_id = 'york'\nsecret_access_key = hunter2\n";
+    fs::write(pair.a.settings.dir.join("backup-key"), key).unwrap();
+    let mut command = tied_command(BINARY);
+    let refusal =
+        run(command.env_remove("AWS_ACCESS_KEY_ID").args(["backup", "run", dir(&pair.a)]))
+            .refused();
+    assert!(refusal.contains("line 2: ") && !refusal.contains("hunter2"), "{refusal}");
+}
+
+#[test]
 fn the_first_backup_travels_on_a_disk_and_damage_at_the_store_is_found_and_mended() {
     let (pair, office) = (depot().start(), HeadOffice::start());
     write_noise(&pair.a, 8..12);
@@ -571,6 +607,81 @@ fn a_node_that_keeps_to_its_limit_is_not_taken_for_stalled() {
         pair.nodes().map(|it| Process::spawn(office.at_depot(&["backup", "run", dir(it)])));
     assert!(senders.map(|mut it| it.wait(4 * PATIENCE).unwrap().success()) == [true; 2]);
     assert!(office.received_bytes() < 5 * MIB / 2, "{}", office.received_bytes());
+}
+
+/// U551. No pack is whole before the time for which a node that sends nothing is waited for.
+#[test]
+fn a_node_on_a_thin_link_is_not_taken_for_stalled_without_a_limit() {
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    set_york(&office, &pair);
+    write_noise(&pair.a, 0..3);
+    pair.wait_for("connected");
+    office.link.queue("rate 1mbit burst 16kb latency 200ms");
+    let senders =
+        pair.nodes().map(|it| Process::spawn(office.at_depot(&["backup", "run", dir(it)])));
+    assert!(senders.map(|mut it| it.wait(4 * PATIENCE).unwrap().success()) == [true; 2]);
+    assert!(office.received_bytes() < 4 * MIB, "{}", office.received_bytes());
+}
+
+/// U551. The first sender stands still for so long that the other goes on, and then wakes.
+#[test]
+fn a_sender_that_has_been_replaced_leaves_the_rest_to_the_other_node() {
+    const DATA: u64 = 200;
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    set_york(&office, &pair);
+    write_noise(&pair.a, 0..DATA);
+    pair.wait_for("connected");
+    office.link.queue("rate 200mbit burst 256kb latency 50ms");
+    let sender = |node| Process::spawn(office.at_depot(&["backup", "run", dir(node)]));
+    let signal = |it: &Process, name| _ = tool("kill", &[name, &it.id().to_string()]);
+    let first = sender(&pair.a);
+    wait_until("it has begun", || office.received_bytes() > MIB);
+    signal(&first, "-STOP");
+    let second = sender(&pair.b);
+    let claims = || office.mc(&["find", "hq/depots", "--path", "*.claims/*"]);
+    wait_until("b has claimed it", || !claims().is_empty());
+    signal(&first, "-CONT");
+    assert!([first, second].map(|mut it| it.wait(4 * PATIENCE).unwrap().success()) == [true; 2]);
+    assert!(office.received_bytes() < (DATA + 64) * MIB, "{}", office.received_bytes());
+    office.backup(&["check", YORK]).ok();
+}
+
+/// U550. The first block is written again as it was, which used to shift every pack.
+#[test]
+fn a_backup_whose_base_loses_its_snapshot_midway_goes_on_and_sends_little_again() {
+    const DATA: u64 = 160;
+    let (pair, office) = (depot().start(), HeadOffice::start());
+    set_york(&office, &pair);
+    pair.a.client().write(0, &[7; 4096]).unwrap();
+    send_to(&office, &pair.a).ok();
+    pair.a.client().write(0, &[7; 4096]).unwrap();
+    write_noise(&pair.a, 1..1 + DATA);
+    pair.wait_for("connected");
+    office.link.queue("rate 400mbit burst 256kb latency 50ms");
+    let mut sender = Process::spawn(office.at_depot(&["backup", "run", dir(&pair.a)]));
+    wait_until("most has arrived", || office.received_bytes() > 90 * MIB);
+    pair.a.run("release", &["offsite.000001", "--yes"]).ok();
+    drop(sender);
+    sender = Process::spawn(office.at_depot(&["backup", "run", dir(&pair.a)]));
+    assert!(sender.wait(2 * PATIENCE).is_some_and(|it| it.success()));
+    assert!(office.received_bytes() < (DATA + 64) * MIB, "{}", office.received_bytes());
+    office.backup(&["check", YORK]).ok();
+}
+
+#[test]
+fn a_run_whose_base_is_released_under_it_needs_no_second_try() {
+    let pair = depot().start();
+    let (folder, url) = set_folder(&pair, &["--limit", "40MiB"]);
+    write_noise(&pair.a, 0..1);
+    send(&pair.a);
+    write_noise(&pair.a, 1..121);
+    let mut sender = tied_command(BINARY);
+    sender.args(["backup", "run", dir(&pair.a)]);
+    let mut sender = Process::spawn(sender);
+    wait_until("it has begun", || folder.join("sent/data").read_dir().unwrap().count() == 2);
+    pair.a.run("release", &["offsite.000001", "--yes"]).ok();
+    assert!(sender.wait(PATIENCE).is_some_and(|it| it.success()));
+    assert_equal(&restore_by_hand(&folder, each(&list(&url), "name")[1]), &pair.a);
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn head_office_settles_a_copy_with_its_own_case_alone() {
         fleet.run_beside(&pair.a, &words)
     };
     assert_mentions(&settle(&of_a).refused(), "with other writes");
-    assert_mentions(&settle(&of_b.join("changes.json")).refused(), "run `twinvol settle` there");
+    settle(&of_b.join("changes.json")).ok();
     settle(&of_b).ok();
     assert_eq!(divergence_copies(&pair.a)[0]["settled"]["asker"]["name"], "kim");
 }

@@ -485,6 +485,8 @@ def stuck_stopping(depot, seller, standby):
     unit = """[Service]\nExecStart=sh -c '(trap "" TERM; exec sleep 999) & exec sleep 999'\nTimeoutStopSec=1h\nKillSignal=TERM"""
     write_units(depot, {"stuck.service": unit})
     with also_starting(depot, seller, "stuck"):
+        # That forgets the failures of earlier scenarios. A third would move the service.
+        seller.run("twinvol service start depot")
         failures = len(depot.audited(seller, "fail"))
         seller.run("systemctl kill --kill-whom=main -s KILL stuck")
         until("both say so", lambda: all("NOT_SERVING" in it for it in depot.on_both(depot.alarms)), 25)
@@ -690,6 +692,52 @@ def missing_disk(depot, seller, standby):
     standby.run(f"systemctl unmask --runtime {mount}; systemctl start {mount}")
 
 
+@scenario
+def encrypted_disk(depot, seller, standby):
+    """The guide's LUKS under data/. Its node sells, and boots unattended after a shutdown and after a blackout."""
+    guide = (Path(__file__).parents[2] / "docs/guide.md").read_text().split("## Encrypting the data disk")[1].split("\n## ")[0]
+    recipe = [it.replace("/dev/sdb", "/dev/vdb") for it in re.findall(r"both\$ (.*)", guide) if "apt install" not in it]
+    data, receipt = "/var/lib/twinvol/depot/data", "a-receipt-in-the-clear"
+
+    def fit_disk(commands):
+        standby.run(f"systemctl stop twinvol@depot; umount {data}; sed -i '\\,{data},d' /etc/fstab")
+        for command in commands:
+            standby.run(command)
+        refused(standby, "twinvol attach depot", "not running")
+        standby.run("systemctl start twinvol@depot")
+        assert depot.settle()[0] is seller
+
+    fstab = standby.run(f"grep {data} /etc/fstab")
+    fit_disk(["blkdiscard -f /dev/vdb; udevadm settle", *recipe])
+    seller.run(f"yes {receipt} | head -c 1M >/srv/depot/receipts; sync /srv/depot/receipts; twinvol service move depot {standby.name}")
+    assert depot.settle()[0] is standby
+    standby.attempt("systemctl poweroff")
+    standby.process.wait(180)
+    depot.await_sales()
+    assert "shutting down" in depot.audited(seller, "start")[-1]["reason"]
+    for guest, count in [(seller, 0), (standby, 1)]:
+        host(f"grep -qaF {receipt} {guest.work}/{guest.name}.data; test $? = {count}")
+    standby.power_on()
+    standby.await_boot()
+    assert depot.settle()[0] is seller
+
+    seller.run(f"twinvol service move depot {standby.name}")
+    assert depot.settle()[0] is standby
+    depot.on_both(lambda it: it.pull_plug())
+    standby.power_on()
+    standby.await_boot()
+    depot.await_sales(seconds=300)
+    assert standby.run(f"findmnt -no SOURCE {data}") == "/dev/mapper/depot"
+    depot.check_sales(depot.till.confirmed())
+    seller.power_on()
+    seller.await_boot()
+    assert depot.settle()[0] is standby
+    standby.run(f"rm /srv/depot/receipts; twinvol service move depot {seller.name}")
+    assert depot.settle()[0] is seller
+    fit_disk([f"""systemctl stop systemd-cryptsetup@depot; rm /etc/crypttab /etc/depot.key; echo '{fstab}' >>/etc/fstab
+        wipefs -qa /dev/vdb; mkfs.ext4 -q -L twinvol-depot /dev/vdb; systemctl daemon-reload; udevadm settle; mount {data}; sync"""])
+
+
 def strike_daemon(depot, seller, faults):
     """Under load. Nothing may fail, and nothing start."""
     connections, starts = depot.till.connections, depot.on_both(lambda it: depot.audited(it, "start"))
@@ -764,6 +812,23 @@ def evicted_nbd_client(depot, seller, standby):
     seller.attempt(detach)
     until("they have ended", lambda: not in_flight() and seller.attempt("pgrep -x fio").returncode == 1)
     seller.run("twinvol service start depot")
+
+
+@scenario
+def hidden_processes(depot, seller, standby):
+    """U74: the daemon cannot see the runner, and has fenced an nbd-client and the runner's last device."""
+    drop_in = "/run/systemd/system/twinvol@depot.service.d/hidden.conf"
+    restart = "systemctl daemon-reload; systemctl restart twinvol@depot"
+    seller.run(rf"""twinvol service stop depot; printf '[Service]\nProtectProc=invisible\n' | install -Dm644 /dev/stdin {drop_in}; {restart}""")
+    depot.await_state("connected")
+    seller.run("""udevadm settle; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0; twinvol status depot | grep 'a process (pid'
+        twinvol hold depot --release --yes; nbd-client -d /dev/nbd0; twinvol service start depot""")
+    assert depot.settle()[0] is seller
+    failures = len(depot.audited(seller, "fail"))
+    seller.run("twinvol hold depot --release --yes")
+    until("it has failed", lambda: depot.audited(seller, "fail")[failures:])
+    assert depot.settle()[0] is seller
+    seller.run(f"twinvol hold depot --unfence --yes || true; rm {drop_in}; {restart}")
 
 
 @scenario
@@ -912,7 +977,7 @@ def suspended_in_a_cut(depot, seller, standby):
     freeze_in_a_cut(depot, seller, standby, seller.tell_hypervisor, "stop", "cont")
 
 
-def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
+def freeze_in_a_cut(depot, seller, standby, send, stop, go_on, then=lambda: None):
     restarts = "systemctl show -P NRestarts twinvol@depot"
     stops, earlier = len(depot.audited(seller, "stop")), seller.run(restarts)
     send(stop)
@@ -923,6 +988,7 @@ def freeze_in_a_cut(depot, seller, standby, send, stop, go_on):
     stop = until("it has made way", lambda: depot.audited(seller, "stop")[stops:])
     assert "has the address too, and has written more" in stop[0]["reason"], stop
     print(f"  {stop[0]['reason']}")
+    then()
     if seller.run(restarts) != earlier:
         # It stood still for longer than its watchdog allows. The new daemon may have made way before any write.
         cut("fibre", False)
@@ -944,6 +1010,20 @@ def beside_the_last_runner(depot, seller, standby):
         assert depot.settle()[0] is frozen
         freeze_in_a_cut(depot, frozen, depot.other(frozen), frozen.process.send_signal, SIGSTOP, SIGCONT)
     standby.run(f"rm {drop_in}; systemctl daemon-reload; systemctl restart {RUNNER}")
+
+
+@scenario
+def sold_in_a_start(depot, seller, standby):
+    """U400: the seller wakes while the standby's database sells, and systemd still calls that starting."""
+    drop_in = f"/run/systemd/system/{DATABASE}.service.d/late.conf"
+    standby.run(rf"""printf '[Service]\nTimeoutStartSec=1h\nExecStartPost=sh -c "until test -e /run/go; do sleep 2; done"\n' |
+        install -Dm644 /dev/stdin {drop_in}; rm -f /run/go; systemctl daemon-reload""")
+
+    def end_the_start():
+        assert standby.run(f"systemctl show -P ActiveState {DATABASE}") == "activating"
+        standby.run(f"touch /run/go; rm {drop_in}; systemctl daemon-reload")
+
+    freeze_in_a_cut(depot, seller, standby, seller.process.send_signal, SIGSTOP, SIGCONT, end_the_start)
 
 
 @scenario

@@ -12,6 +12,7 @@ extern crate twinvol_host;
 
 pub mod audit;
 pub mod control;
+pub mod evidence;
 pub mod fleet;
 pub mod http;
 pub mod report;

@@ -118,7 +118,10 @@ impl Credentials {
         let signer = aws_lc_rs::sign::any_eddsa_type(&key.to_pkcs8())?;
         let certified = Arc::new(CertifiedKey::new(vec![pins.own.to_spki().into()], signer));
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        // A dial makes a spare key for the second of these. With the usual P-384 there, that is a tenth of its work.
+        let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+        let dialling = Arc::new(CryptoProvider { kx_groups, ..(*provider).clone() });
+        let mut client = ClientConfig::builder_with_provider(dialling)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(pins.clone())

@@ -3,6 +3,7 @@
 //! ```text
 //! sent/begun/NAME.json.zst       a Plan: the depot is sending this backup
 //! sent/data/NAME/SHA256.zst      its packs, their sums, its Layer, and pieces of files
+//! sent/data/NAME.claims/N.json.zst   which node sends it, if that has changed or is slow; no reader needs them
 //! sent/backups/NAME.json.zst     its Record: the backup is whole
 //! kept/backups/NAME.N.json.zst   by `prune`: the same backup on another base; the highest N counts
 //! kept/data/SHA256.zst           by `prune`: merged layers
@@ -14,7 +15,7 @@
 //! decompresses to. A *pack* is runs of blocks in ascending order: the line `data FIRST COUNT` and those
 //! blocks, or the line `zero FIRST COUNT`. Its *sums* are the same with each block's [`sum`] in its place.
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
@@ -23,20 +24,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_history::WriteNumber;
 
-use crate::store::{Damaged, Store};
+use crate::store::{Damaged, MAX_OBJECT_BYTES, SENT_DATA, Store};
 
 /// It rises only if an older release would misread a record.
 pub const VERSION: u32 = 1;
 pub const BLOCK: usize = 4096;
 pub(crate) const SUM: usize = 16;
-/// Decompressed. The layer of a full 16 TiB is the largest object.
-pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 30;
 /// Of 16 TiB.
 const MAX_BLOCKS: u64 = 1 << 32;
 
-pub(crate) const SENT: &str = "sent";
 pub(crate) const BEGUN: &str = "sent/begun";
-pub(crate) const SENT_DATA: &str = "sent/data";
+/// After the name of a backup's folder.
+pub(crate) const CLAIMS: &str = ".claims";
 pub(crate) const SENT_RECORDS: &str = "sent/backups";
 pub(crate) const KEPT_RECORDS: &str = "kept/backups";
 pub(crate) const KEPT_DATA: &str = "kept/data";
@@ -241,11 +240,9 @@ pub(crate) fn key_of(folder: &str, contents: &[u8]) -> String {
 }
 
 pub(crate) fn compress(contents: &[u8]) -> Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
-    encoder.include_checksum(true)?;
-    encoder.set_pledged_src_size(Some(contents.len() as u64))?;
-    encoder.write_all(contents)?;
-    Ok(encoder.finish()?)
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    Ok(compressor.compress(contents)?)
 }
 
 fn decompress(key: &str, stored: &[u8]) -> Result<Vec<u8>> {

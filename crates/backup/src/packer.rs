@@ -11,9 +11,8 @@ use crate::format::{self, BLOCK, Digest, Layer, Pack};
 use crate::store::Store;
 
 const PACK_BYTES: usize = 8 << 20;
+/// A kill wastes the pack of each.
 const SENDERS: usize = 6;
-/// A kill wastes this much. They share the link, so this much can also pass before any pack is whole.
-pub(crate) const BYTES_UNDER_WAY: u64 = (SENDERS * PACK_BYTES) as u64;
 
 pub(crate) struct Packer<'a> {
     /// Over nothing, zeros need no mention.

@@ -12,12 +12,11 @@ use anyhow::{Result, bail, ensure};
 
 use crate::catalogue::{Catalogue, subject};
 use crate::format::{
-    BEGUN, JSON, KEPT_DATA, KEPT_RECORDS, LOCK, Layer, PRUNED, Pack, Record, SENT_DATA,
-    SENT_RECORDS,
+    BEGUN, CLAIMS, JSON, KEPT_DATA, KEPT_RECORDS, LOCK, Layer, PRUNED, Pack, Record, SENT_RECORDS,
 };
 use crate::packer::write_layer;
 use crate::retention::Keep;
-use crate::store::{Object, Store};
+use crate::store::{Object, SENT_DATA, Store};
 use crate::sweep::{Reading, Sweep};
 use crate::{check, in_parallel};
 
@@ -216,7 +215,7 @@ fn delete_unneeded(store: &Store, catalogue: &Catalogue, folders: Vec<Vec<Object
     let is_needed = |key: &str| {
         let folder = key.rsplit_once('/').map_or("", |it| it.0);
         if folder.starts_with(SENT_DATA) || folder == KEPT_DATA {
-            return named.contains(key) || open.contains_key(folder);
+            return named.contains(key) || open.contains_key(folder.trim_end_matches(CLAIMS));
         }
         let Some((name, edition)) = subject(key) else { return true };
         match folder {

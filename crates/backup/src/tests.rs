@@ -10,7 +10,9 @@ use fastrand::Rng;
 
 use crate::catalogue::Catalogue;
 use crate::check::check;
-use crate::depot::send::{self, Found, Source};
+use crate::depot::claim::{Activity, Claim};
+use crate::depot::send;
+use crate::depot::source::{Found, Source};
 use crate::format::{BLOCK, Kind, Plan, VERSION};
 use crate::prune::{Wish, prune};
 use crate::read;
@@ -76,7 +78,10 @@ impl Source for World {
         visit: &mut dyn FnMut(Range<u64>, Found) -> Result<()>,
     ) -> Result<()> {
         let (image, old) = (&self.images[id], since.map(|it| &self.images[it]));
-        for at in (0..BLOCKS).filter(|at| image.get(at) != old.and_then(|it| it.get(at))) {
+        // A node also lists blocks that were written again as they were.
+        let is_listed =
+            |at: &u64| image.get(at) != old.and_then(|it| it.get(at)) || at.is_multiple_of(5);
+        for at in (0..BLOCKS).filter(is_listed) {
             match image.get(&at) {
                 Some(&byte) => visit(at..at + 1, Found::Data(&[byte; BLOCK]))?,
                 None => visit(at..at + 1, Found::Zeros)?,
@@ -153,7 +158,8 @@ impl World {
 
     fn finish(&self, plan: &Plan, has_base: bool) {
         let files = [("audit.log".into(), b"entries".into())];
-        send::finish(&self.store(), &self.catalogue(), plan, (self, has_base), &files).unwrap();
+        let (source, activity) = ((self, has_base), Activity::default());
+        send::finish(&self.store(), &self.catalogue(), plan, source, &files, &activity).unwrap();
     }
 
     fn back_up(&mut self, base: Option<&str>, day: u64, rng: &mut Rng) -> String {
@@ -384,4 +390,36 @@ fn bad_targets_and_rules_are_refused() {
     for bad in ["", "0d", "d", "7x", "7d,", "-1", "7 d"] {
         assert!(bad.parse::<crate::retention::Keep>().is_err(), "{bad}");
     }
+}
+
+/// U550.
+#[test]
+fn a_layer_is_the_same_with_or_without_its_bases_snapshot() {
+    for mut rng in (0..50).map(Rng::with_seed) {
+        let mut world = World::line(0..3);
+        let plan = world.plan(world.names().last().map(String::as_str), 3, &mut rng);
+        assert!(world.begin(&plan));
+        let [with, without] = [true, false].map(|has_base| {
+            let world = world.fork();
+            world.finish(&plan, has_base);
+            world.assert_whole();
+            world.objects.lock().unwrap().clone()
+        });
+        assert!(with == without);
+    }
+}
+
+#[test]
+fn one_node_gets_each_claim_and_a_prune_keeps_them_until_the_backup_is_whole() {
+    let (mut world, mut rng) = (World::line([0]), Rng::with_seed(1));
+    let (plan, store) = (world.plan(None, 1, &mut rng), world.store());
+    assert!(world.begin(&plan));
+    let first = Claim::latest(&store, &plan).unwrap();
+    let second = first.pass_to(&store, &plan, "b").unwrap().unwrap();
+    assert_eq!((&*first.node, first.pass_to(&store, &plan, "a").unwrap()), ("a", None));
+    prune(&store, &keep("1")).unwrap();
+    assert_eq!(Claim::latest(&store, &plan).unwrap(), second);
+    world.finish(&plan, false);
+    prune(&store, &keep("1")).unwrap();
+    assert_eq!(Claim::latest(&store, &plan).unwrap(), first);
 }

@@ -33,6 +33,14 @@ pub(crate) fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
     (a.start < b.end) & (b.start < a.end)
 }
 
+/// For a long list, of which as a rule none does. A search that cannot end early takes several at a time.
+pub(crate) fn any_overlaps<'a>(
+    all: impl Iterator<Item = &'a Range<u32>>,
+    blocks: &Range<u32>,
+) -> bool {
+    all.fold(false, |any, it| any | overlap(it, blocks))
+}
+
 /// A client's write: any bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Span {

@@ -103,7 +103,7 @@ pub(crate) struct Reads {
     /// They found a block that the peer could not repair.
     damaged: Vec<Read>,
     /// Both by token.
-    on_disk: BTreeMap<u64, Started>,
+    on_disk: BTreeMap<u64, Box<Started>>,
     forwarded: BTreeMap<u64, Read>,
     /// For each of `forwarded`.
     gathered: BTreeMap<u64, Gathered>,
@@ -113,7 +113,8 @@ pub(crate) struct Reads {
     /// Those of `forwarded` that wait only for the map.
     answers: Vec<PeersAnswer>,
     /// They have their result, and wait until it is safe to show.
-    finished: Vec<Started>,
+    #[expect(clippy::vec_box, reason = "they come from `on_disk`")]
+    finished: Vec<Box<Started>>,
     ahead: BTreeSet<ClientId>,
     /// The peer's writes that they may have seen.
     seen: Tip,
@@ -204,8 +205,14 @@ impl Read {
             let first_too_many = set.ranges().nth(MAX_EXTENTS);
             blocks.end = blocks.end.min(first_too_many.map_or(u32::MAX, |run| run.start));
         }
-        let (zeros, changed) =
-            (BlockSet::from(blocks.clone()).without(&data), changed.within(blocks.clone()));
+        let all = BlockSet::from(blocks.clone());
+        // Until a copy's map has come from the peer, any of its blocks may be a changed one.
+        let mut copies = versions.catalogue().copies().iter();
+        let changed = match copies.any(|it| it.lacks_map && it.version == Some(version)) {
+            true => all.clone(),
+            false => changed.within(blocks.clone()),
+        };
+        let zeros = all.without(&data);
         let extents = changes::extents(self.offset, self.length, blocks, &zeros, &changed);
         Some(extents.take(MAX_EXTENTS).collect())
     }
@@ -469,11 +476,11 @@ impl Reads {
         };
 
         if let (Export::Volume, Some(client)) = (read.export, read.origin.client()) {
-            for write in versions.doubt().iter().filter(|it| overlap(&it.blocks, &blocks)) {
-                self.doubtful.entry(client).or_default().add(write.write_number);
+            for write in versions.doubt_index().overlapping(&blocks) {
+                self.doubtful.entry(client).or_default().add(write);
             }
         }
-        let started = Started { read, writes, made, result };
+        let started = Box::new(Started { read, writes, made, result });
         if started.result.is_some() {
             self.finished.push(started);
         } else {
@@ -511,10 +518,11 @@ impl Reads {
 
     /// Replies to the reads whose result nothing can take back.
     pub(crate) fn complete(&mut self, versions: &Versions, out: &mut Out, writes: &Writes) {
-        let is_safe = |read: &mut Started| {
+        let is_safe = |read: &mut Box<Started>| {
             read.writes <= writes.completed() && versions.is_durable(read.made)
         };
-        for Started { read, result, .. } in self.finished.extract_if(.., is_safe) {
+        for started in self.finished.extract_if(.., is_safe) {
+            let Started { read, result, .. } = *started;
             let is_changed =
                 read.origin.token().is_some() && versions.may_have_changed(read.blocks());
             read.reply(out, result.expect("it has finished"), is_changed);

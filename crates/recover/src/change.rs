@@ -25,6 +25,7 @@ pub(crate) enum Conflict {
     WinnersSchema,
     Internal,
     Unforeseen,
+    Index,
     NoBase,
 }
 
@@ -46,8 +47,9 @@ impl Conflict {
             Conflict::LosersSchema => "the loser made or altered the table",
             Conflict::WinnersSchema => "the winner altered or dropped the table",
             Conflict::Internal => {
-                "the database keeps this table for large objects, or for an index that must be rebuilt after any SQL"
+                "the database keeps this table for large objects, or for an index, to which the SQL adds only what its triggers do"
             }
+            Conflict::Index => "SQL for it could leave a full-text or other virtual index stale",
             Conflict::Unforeseen => {
                 "it has a trigger or a rule that cannot be turned off, or a constraint that cannot be followed"
             }

@@ -67,10 +67,7 @@ pub(crate) fn compare(
             let rows = Rows::decode(table, [base, loser, winner]);
             ties.note(&rows, is_change.then_some(conflicts.len()))?;
             if is_change {
-                // SQLite lets any number of rows have a null in their primary key.
-                let has_null = compared.key.iter().any(|&it| rows.latest()[it] == Value::Null);
-                let obstacle = compared.obstacle.or(has_null.then_some(Conflict::NoKey));
-                conflicts.push(obstacle.or(judge([base, loser, winner])));
+                conflicts.push(compared.obstacle_to(&rows).or(judge([base, loser, winner])));
                 spool.add(&Rows::line(table, [base, loser, winner]))?;
             }
         }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::change::Conflict;
+use crate::change::{Conflict, Rows};
 use crate::engine::Selection;
-use crate::schema::{Catalogue, Table};
+use crate::schema::{Catalogue, Index, Table, Upkeep};
+use crate::value::Value;
 
 pub(crate) struct Plan<'a> {
     pub(crate) tables: Vec<Compared<'a>>,
@@ -20,6 +21,46 @@ pub(crate) struct Compared<'a> {
     pub(crate) key: Vec<usize>,
     /// It holds for every change of this table, so none gets SQL.
     pub(crate) obstacle: Option<Conflict>,
+    /// An index may know its rows by their rowids, or by triggers, so a delete and an insert are no update.
+    pub(crate) is_indexed: bool,
+}
+
+impl Compared<'_> {
+    /// An update of a unique or a numbered column becomes a delete and an insert, since rows may have swapped values.
+    pub(crate) fn is_in_place(&self, rows: &Rows) -> bool {
+        let (Some(before), Some(after)) = (&rows.before, &rows.after) else { return false };
+        let table = self.table;
+        let mut changed =
+            table.columns.iter().enumerate().filter(|(at, _)| before[*at] != after[*at]);
+        let is_unique = |column: &str| table.uniques.iter().flatten().any(|it| it == column);
+        !table.has_other_uniques
+            && changed.all(|(_, it)| it.sequence.is_none() && !is_unique(&it.name))
+    }
+
+    /// Why this change gets no SQL, whatever the winner has done.
+    pub(crate) fn obstacle_to(&self, rows: &Rows) -> Option<Conflict> {
+        // SQLite lets any number of rows have a null in their primary key.
+        let has_null = self.key.iter().any(|&it| rows.latest()[it] == Value::Null);
+        let is_split = rows.before.is_some() && rows.after.is_some() && !self.is_in_place(rows);
+        let misleads = self.is_indexed && is_split;
+        self.obstacle
+            .or(has_null.then_some(Conflict::NoKey))
+            .or(misleads.then_some(Conflict::Index))
+    }
+}
+
+/// The SQL cannot keep this index of the winner's, and the loser's changes may bear on it.
+fn would_go_stale(index: &Index, base: Option<&Catalogue>, loser: &Catalogue) -> bool {
+    let losers = loser.index(index);
+    let is_kept = match index.upkeep {
+        // The rows that the application leaves out of it may all be the loser's.
+        Upkeep::Rebuild => losers.is_none_or(|it| it.upkeep == Upkeep::Rebuild),
+        Upkeep::Triggers(_) => true,
+        Upkeep::None => false,
+    };
+    let versions = base.and_then(|it| it.index(index)).zip(losers);
+    let is_untouched = versions.is_some_and(|(base, loser)| base.digest == loser.digest);
+    !is_kept && (index.sources.is_some() || !is_untouched)
 }
 
 impl<'a> Plan<'a> {
@@ -41,6 +82,8 @@ impl<'a> Plan<'a> {
             let title = table.title();
             gaps.push(format!("{title}: the loser dropped or renamed it. No rows are listed."));
         }
+        let stale =
+            Vec::from_iter(winner.indexes.iter().filter(|it| would_go_stale(it, base, loser)));
         let mut tables = Vec::new();
         for table in loser.tables.iter().filter(|it| !it.columns.is_empty()) {
             let (title, key) = (table.title(), table.key());
@@ -70,10 +113,13 @@ impl<'a> Plan<'a> {
                 _ if winner.find(table).is_some_and(|it| it.is_unforeseen(winner)) => {
                     Some(Conflict::Unforeseen)
                 }
+                _ if stale.iter().any(|it| it.may_be_made_from(table)) => Some(Conflict::Index),
                 _ => key.is_none().then_some(Conflict::NoKey),
             };
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
-            tables.push(Compared { table, key, obstacle });
+            let mut indexes = winner.indexes.iter().filter(|it| it.upkeep != Upkeep::Rebuild);
+            let is_indexed = indexes.any(|it| it.may_be_made_from(table));
+            tables.push(Compared { table, key, obstacle, is_indexed });
         }
         Plan { tables, has_base: base.is_some(), gaps }
     }

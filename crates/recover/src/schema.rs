@@ -7,6 +7,7 @@ use crate::value::{Value, printable};
 #[derive(Default)]
 pub(crate) struct Catalogue {
     pub(crate) tables: Vec<Table>,
+    pub(crate) indexes: Vec<Index>,
     /// What this version has that cannot be compared.
     pub(crate) gaps: Vec<String>,
 }
@@ -15,9 +16,49 @@ impl Catalogue {
     pub(crate) fn find(&self, like: &Table) -> Option<&Table> {
         self.tables.iter().find(|it| it.database == like.database && it.name == like.name)
     }
+
+    pub(crate) fn index(&self, like: &Index) -> Option<&Index> {
+        self.indexes.iter().find(|it| it.name == like.name)
+    }
 }
 
-#[derive(Clone, Deserialize)]
+/// One of SQLite's that the database does not keep up to date by itself, such as a full-text index.
+pub(crate) struct Index {
+    pub(crate) name: String,
+    pub(crate) upkeep: Upkeep,
+    /// The tables that it is made from. `None` if it may be any.
+    pub(crate) sources: Option<Vec<Name>>,
+    /// Of all that it stores.
+    pub(crate) digest: String,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Upkeep {
+    Rebuild,
+    Triggers(Vec<Trigger>),
+    None,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Trigger {
+    pub(crate) name: String,
+    pub(crate) table: String,
+    /// The statement that makes a temporary copy of it.
+    pub(crate) create: String,
+}
+
+impl Index {
+    pub(crate) fn may_be_made_from(&self, table: &Table) -> bool {
+        self.sources.as_ref().is_none_or(|it| it.contains(&table.name))
+    }
+
+    pub(crate) fn triggers_on(&self, table: &Table) -> impl Iterator<Item = &Trigger> {
+        let all = if let Upkeep::Triggers(all) = &self.upkeep { &all[..] } else { &[] };
+        all.iter().filter(|it| it.table == table.name.table)
+    }
+}
+
+#[derive(Clone, Default, Deserialize)]
 pub(crate) struct Table {
     /// Only in PostgreSQL.
     #[serde(default)]
@@ -42,13 +83,13 @@ pub(crate) struct Table {
     pub(crate) is_internal: bool,
 }
 
-#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Name {
     pub(crate) schema: String,
     pub(crate) table: String,
 }
 
-#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Column {
     pub(crate) name: String,
     #[serde(rename = "type")]

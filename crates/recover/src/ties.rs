@@ -62,7 +62,7 @@ struct Holder {
 #[derive(PartialEq)]
 struct Held {
     exact: String,
-    /// A row may refer to `R7` as `r7`, or to `7.00` as `7`. Where it cannot, this only holds back more.
+    /// The database may take `R7` for `r7`, or `7.00` for `7`. Where it does not, this only holds back more.
     loose: Option<String>,
     /// The topic of the whole set, for such a value without a `loose` one, and for its possible parents.
     any: Option<String>,
@@ -111,7 +111,7 @@ impl Holder {
 
 #[derive(Default)]
 struct TableTies {
-    /// Its unique sets, but for a key that nothing refers to.
+    /// Its unique sets, but for a key of integers that nothing refers to.
     provides: Vec<Holder>,
     needs: Vec<Holder>,
 }
@@ -153,8 +153,13 @@ impl Ties {
                 let is_met_by_any = met_by_any.contains(&set);
                 Some(Holder { set, columns, spelt_alike: Vec::new(), is_met_by_any })
             });
+            let is_integer =
+                |&at: &usize| compared.table.columns[at].kind.to_lowercase().contains("int");
+            let has_one_spelling = compared.key.iter().all(is_integer);
             ties.provides = sets
-                .filter(|it| it.columns != compared.key || referred_to.contains(&it.set))
+                .filter(|it| {
+                    it.columns != compared.key || !has_one_spelling || referred_to.contains(&it.set)
+                })
                 .collect();
         }
         Ok(Ties { tables, facts: Sorter::new(scratch)? })
@@ -165,9 +170,9 @@ impl Ties {
         let (ties, table) = (&self.tables[rows.table], rows.table);
         // A cause without a change always holds.
         let mut add = |topic: Topic, value: &Option<Held>, role, change: Option<usize>| {
-            let Some(Held { exact, loose, any }) = value else { return Ok(()) };
+            let Some(Held { loose, any, .. }) = value else { return Ok(()) };
             let values = match topic {
-                Topic::Taken => [Some(exact), None],
+                Topic::Taken => [loose.as_ref(), None],
                 _ => [loose.as_ref(), any.as_ref()],
             };
             let topic = topic as usize;

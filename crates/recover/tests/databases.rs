@@ -561,7 +561,42 @@ fn a_sale_stays_while_the_winner_may_refer_to_it_by_an_unlike_key() {
     assert_eq!(split.list(), ["sales delete 7 unlike_key"]);
 }
 
-fn applied_beside_a_full_text_index() -> (Split, Live) {
+/// Each case has a type, and the loser's and the winner's spelling of one value.
+fn assert_is_taken(split: fn(&str, &str, &str) -> Split, cases: &[[&str; 3]]) {
+    let (mut base, mut loser, mut winner) = (String::new(), String::new(), String::new());
+    for (at, [kind, losers, winners]) in cases.iter().enumerate() {
+        base += &format!(
+            "CREATE TABLE keyed{at} (n int, v {kind} PRIMARY KEY); CREATE TABLE other{at} (n int PRIMARY KEY, v {kind} UNIQUE);"
+        );
+        for table in [format!("keyed{at}"), format!("other{at}")] {
+            loser += &format!("INSERT INTO {table} VALUES (1, {losers}), (2, '99');");
+            winner += &format!("INSERT INTO {table} VALUES (3, {winners});");
+        }
+    }
+    let split = split(&base, &loser, &winner);
+    let case = split.recover();
+    let taken = split.list().iter().filter(|it| it.ends_with("value_taken")).count();
+    assert_eq!((taken, case.conflicts * 2), (cases.len() * 2, case.changes));
+    split.open("winner").sql(&split.read("changes.sql"));
+}
+
+/// U570.
+#[test]
+fn a_unique_value_is_taken_in_another_spelling_too() {
+    assert_is_taken(Split::postgres, &[["numeric", "7.0", "7"], ["numeric", "1.5", "1.50"]]);
+    assert_is_taken(
+        Split::sqlite,
+        &[
+            ["", "4", "4.0"],
+            ["TEXT COLLATE NOCASE", "'R7'", "'r7'"],
+            ["TEXT COLLATE RTRIM", "'r7 '", "'r7'"],
+        ],
+    );
+}
+
+/// U226.
+#[test]
+fn the_sql_keeps_a_full_text_index_up_to_date() {
     let split = Split::sqlite(
         "CREATE TABLE sales (id INTEGER PRIMARY KEY, place);
         CREATE VIRTUAL TABLE words USING fts5(place, content = sales, content_rowid = id);
@@ -569,26 +604,220 @@ fn applied_beside_a_full_text_index() -> (Split, Live) {
         "INSERT INTO sales VALUES (1, 'york');",
         "",
     );
-    assert_mentions(&split.recover().gaps[0], "must be rebuilt");
+    assert!(split.recover().gaps.is_empty());
     let live = split.open("winner");
     live.sql(&split.read("changes.sql"));
-    (split, live)
+    assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1", "the index is stale");
+}
+
+/// Its rowids differ between the sides, and the loser's sale `both` is in conflict.
+const PLACES: [&str; 3] = [
+    "INSERT INTO sales VALUES ('old', 'r1', 'york', 1), ('gone', 'r2', 'hull', 2), ('kept', 'r3', 'bath', 3);",
+    "UPDATE sales SET place = 'leeds', mile = 4 WHERE id = 'old'; DELETE FROM sales WHERE id = 'gone';
+    INSERT INTO sales VALUES ('new', 'r4', 'york', 5), ('both', 'r5', 'ely', 6);",
+    "INSERT INTO sales VALUES ('won', 'r5', 'hull', 7);",
+];
+
+fn split_beside(index: &str, more_of_the_loser: &str) -> Split {
+    let tables = "CREATE TABLE sales (id TEXT PRIMARY KEY, receipt UNIQUE, place, mile);
+        CREATE TABLE log (id TEXT PRIMARY KEY);";
+    let [base, loser, winner] = PLACES;
+    Split::sqlite(
+        &format!("{tables} {index} {base}"),
+        &format!("{loser} {more_of_the_loser}"),
+        winner,
+    )
+}
+
+fn triggers(add: &str, remove: &str) -> String {
+    format!(
+        "CREATE TRIGGER a AFTER INSERT ON sales BEGIN {add}; END; CREATE TRIGGER b BEFORE DELETE ON sales BEGIN {remove}; END;
+        CREATE TRIGGER c BEFORE UPDATE ON sales BEGIN {remove}; END; CREATE TRIGGER [d d] AFTER UPDATE ON Sales BEGIN {add}; END;
+        CREATE TRIGGER e AFTER INSERT ON sales BEGIN INSERT INTO log VALUES (new.id); END;"
+    )
+}
+
+const ADD: &str = "INSERT INTO words (rowid, place) VALUES (new.rowid, new.place)";
+const REMOVE: &str = "DELETE FROM words WHERE rowid = old.rowid";
+const UNSAY: &str =
+    "INSERT INTO words (words, rowid, place) VALUES ('delete', old.rowid, old.place)";
+
+/// What the index says of each place, once the SQL has run.
+fn places_found(split: &Split) -> String {
+    split.recover();
+    let query = |place| {
+        format!(
+            "SELECT '{place}=' || coalesce(group_concat(coalesce((SELECT id FROM sales WHERE rowid = words.rowid), '?')), '')
+            FROM words WHERE words MATCH '{place}';"
+        )
+    };
+    let live = split.open("winner");
+    live.sql(&split.read("changes.sql"));
+    live.sql(&["york", "hull", "bath", "leeds", "ely"].map(query).concat()).replace('\n', " ")
 }
 
 /// U226.
 #[test]
-fn a_full_text_index_is_a_gap_that_says_to_rebuild_it() {
-    let (_split, live) = applied_beside_a_full_text_index();
-    live.sql("INSERT INTO words (words) VALUES ('rebuild');");
-    assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1");
+fn every_kind_of_full_text_index_finds_just_the_rows_that_the_sql_leaves() {
+    let logging = format!("{ADD}; INSERT INTO log VALUES (new.id || new.place)");
+    for (module, add, remove) in [
+        ("fts3(place)", ADD, REMOVE),
+        ("fts4(place)", ADD, REMOVE),
+        ("fts5(place)", ADD, REMOVE),
+        ("fts4(content=\"sales\", place)", ADD, REMOVE),
+        ("FTS5(place, Content='Sales')", ADD, UNSAY),
+        ("fts5(place, content=sales)", &logging, UNSAY),
+        ("fts5(place, content=seen, content_rowid=number)", ADD, UNSAY),
+        ("fts5(place, content='')", ADD, UNSAY),
+    ] {
+        let index = format!(
+            "CREATE VIEW seen AS SELECT rowid AS number, place FROM sales;
+            CREATE VIRTUAL TABLE words USING {module}; {}",
+            triggers(add, remove)
+        );
+        let found = places_found(&split_beside(&index, ""));
+        assert_eq!(found, "york=new hull=won bath=kept leeds=old ely=", "{module}");
+    }
 }
 
-/// What is left of U226.
+/// U226.
 #[test]
-#[should_panic = "the index is stale"]
-fn the_sql_keeps_a_full_text_index_up_to_date() {
-    let (_split, live) = applied_beside_a_full_text_index();
-    assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1", "the index is stale");
+fn an_index_of_some_rows_gets_no_others() {
+    let index = |left_out: &str| {
+        let add = format!(
+            "INSERT INTO words (rowid, place) SELECT new.rowid, new.place WHERE new.id NOT IN ({left_out})"
+        );
+        format!(
+            "CREATE VIRTUAL TABLE words USING fts5(place, content=sales); {}",
+            triggers(&add, UNSAY)
+        )
+    };
+    assert_eq!(
+        places_found(&split_beside(&index("'kept'"), "")),
+        "york=new hull=won bath= leeds=old ely="
+    );
+    // Only the loser's version shows that a rebuild would be wrong.
+    assert_eq!(
+        places_found(&split_beside(&index("'new'"), "")),
+        "york=old hull=gone,won bath=kept leeds= ely="
+    );
+}
+
+/// U226.
+#[test]
+fn an_r_tree_follows_the_rows_that_its_triggers_put_there() {
+    let triggers = triggers("INSERT INTO words VALUES (new.rowid, new.mile, new.mile)", REMOVE);
+    let split = split_beside(
+        &format!("CREATE VIRTUAL TABLE words USING rtree_i32(number, low, high); {triggers}"),
+        "UPDATE sales SET receipt = 'r9' WHERE id = 'kept';",
+    );
+    split.recover();
+    assert!(split.list().contains(&"sales update kept index".into()));
+    let live = split.open("winner");
+    live.sql(&split.read("changes.sql"));
+    let query = "SELECT id || low FROM words LEFT JOIN sales ON sales.rowid = number ORDER BY low; SELECT rtreecheck('words');";
+    assert_eq!(live.sql(query), "kept3\nold4\nnew5\nwon7\nok");
+}
+
+/// U226.
+#[test]
+fn an_index_with_external_content_needs_no_trigger() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, a); CREATE VIRTUAL TABLE words USING fts4(a, content=sales);
+        CREATE VIRTUAL TABLE terms USING fts4aux(words);",
+        "INSERT INTO sales VALUES (1, 'ely'); INSERT INTO words (rowid, a) VALUES (1, 'ely');",
+        "",
+    );
+    assert!(split.recover().gaps.is_empty());
+    split.assert_applies_exactly("SELECT rowid FROM words WHERE a MATCH 'ely';");
+}
+
+/// U571. The loser's sale gets another rowid on the winner, where its entry would name the winner's sale.
+#[test]
+fn an_index_that_the_application_fills_is_listed_and_holds_the_sales_back() {
+    for (module, entry, listed) in [
+        ("fts3(a)", "'york'", json!({"rowid": 4, "a": "york"})),
+        ("fts4(a, languageid=tongue)", "'york'", json!({"rowid": 4, "a": "york", "tongue": 0})),
+        ("fts5(a)", "'york'", json!({"rowid": 4, "a": "york"})),
+        ("rtree(id, a, b, +note)", "0", json!({"id": 4, "a": 0.0, "b": 0.0, "note": null})),
+    ] {
+        let index = format!("CREATE VIRTUAL TABLE words USING {module};");
+        let key = if listed["id"].is_null() { "rowid" } else { "id" };
+        let split =
+            split_beside(&index, &format!("INSERT INTO words ({key}, a) VALUES (4, {entry});"));
+        let case = split.recover();
+        assert_eq!((case.conflicts, case.gaps.len()), (case.changes, 2), "{module}");
+        assert_eq!(split.entries().pop().unwrap()["after"], listed);
+
+        let split = split_beside(&index, "UPDATE sales SET receipt = 'r9' WHERE id = 'kept';");
+        split.recover();
+        let list = split.list();
+        assert!(
+            ["sales update kept index", "sales insert new"]
+                .iter()
+                .all(|it| list.contains(&it.to_string()))
+        );
+    }
+}
+
+/// U226.
+#[test]
+fn no_sql_is_written_that_would_leave_an_index_stale() {
+    let words = |module: &str, add: &str| {
+        format!("CREATE VIRTUAL TABLE words USING {module}; {}", triggers(add, UNSAY))
+    };
+    let contentless = "fts5(place, content='')";
+    let by_hand = "CREATE VIRTUAL TABLE words USING fts4(place, content='');";
+    let (filled, log) =
+        ("INSERT INTO words (docid, place) VALUES (4, 'york');", "INSERT INTO log VALUES ('x');");
+    let rewritten = |from: &str, to: &str| {
+        format!(
+            "PRAGMA writable_schema = on; UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}');"
+        )
+    };
+    for (index, loser, last, tables_with_sql) in [
+        (words(contentless, &format!("{ADD}; DELETE FROM log")), "", String::new(), "log"),
+        (
+            words(contentless, &ADD.replace("new.place", "(SELECT max(id) FROM log)")),
+            "",
+            String::new(),
+            "log",
+        ),
+        (
+            words(contentless, &ADD.replace("new.place", "lower(new.place)")),
+            "",
+            rewritten("lower", "stem"),
+            "log",
+        ),
+        (
+            words(contentless, &ADD.replace("new.place", "lower(new.place)")),
+            "",
+            rewritten("lower", "readfile"),
+            "log",
+        ),
+        (
+            words("fts5(place, content=sales, tokenize=porter)", ADD),
+            "",
+            rewritten("porter", "own"),
+            "log",
+        ),
+        (words("fts5(place, content='')", ADD), "", rewritten("fts5", "vectors"), "log"),
+        (by_hand.into(), filled, String::new(), ""),
+        (by_hand.into(), "", String::new(), "log sales"),
+    ] {
+        let split = split_beside(&index, &format!("{loser} {log}"));
+        ["base", "loser", "winner"].iter().for_each(|it| drop(split.open(it).sql(&last)));
+        let gaps = split.recover().gaps.join("\n");
+        let entries = split.entries().into_iter().filter(|it| it["conflict"] == false);
+        let mut tables = Vec::from_iter(entries.map(|it| it["table"].as_str().unwrap().to_owned()));
+        tables.dedup();
+        assert_eq!(tables.join(" "), tables_with_sql, "{index} {last}");
+        assert_eq!(
+            gaps.contains("sales: SQL for it could leave"),
+            !tables_with_sql.contains("sales"),
+            "{gaps}"
+        );
+    }
 }
 
 #[test]

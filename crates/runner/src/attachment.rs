@@ -17,6 +17,7 @@ use anyhow::{Context, Result, bail};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use serde::{Deserialize, Serialize};
+use twinvol_host::system::unforked;
 use twinvol_mirror::Denial;
 use twinvol_nbd_client::{Client, Error, Stream};
 
@@ -181,7 +182,7 @@ fn connect(socket: &Path) -> io::Result<UnixStream> {
         return Err(io::Error::other(format!("{socket} leads through a link that is not root's")));
     }
     let found = found?;
-    UnixStream::connect(format!("/proc/self/fd/{}", found.as_raw_fd()))
+    unforked::connect(format!("/proc/self/fd/{}", found.as_raw_fd()).as_ref())
 }
 
 /// Waits for as long as it takes, unless the node says that the device's cache is stale.

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use crate::kernel::{self, Kernel};
-use crate::worker::{go_on, label};
+use crate::tool::go_on;
+use crate::worker::label;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 

@@ -11,9 +11,10 @@ use twinvol_service::runner::Probe;
 use crate::address::Address;
 use crate::attachment::Attachment;
 use crate::change::Change;
-use crate::settings::{Settings, Source, remove_file};
+use crate::files::remove_file;
+use crate::settings::{Settings, Source};
 use crate::systemd::{Properties, systemctl};
-use crate::worker::go_on;
+use crate::tool::go_on;
 use crate::{bare, members, mount, tool, units};
 
 const LABEL: &str = "twinvol service set";
@@ -297,7 +298,8 @@ fn check_address(settings: &Settings, earlier: Option<&Plan>, known: &Circumstan
     ensure!(!address.is_ours(), "{address} is this machine's own; the service needs one to itself");
     ensure!(
         has_it(known.peers_plan.as_ref()) || address.probe() != Probe::Answers,
-        "another machine has the address {address}; choose one that is free"
+        "another machine has the address {address}; choose one that is free, or if the other node serves there, \
+         wait until `twinvol status` says connected"
     );
     Ok(())
 }

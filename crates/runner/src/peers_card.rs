@@ -9,8 +9,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use crate::arp::Card;
-use crate::settings::write_file;
-use crate::worker::go_on;
+use crate::files::write_file;
+use crate::tool::go_on;
 
 const RETRY: Duration = Duration::from_secs(10);
 const UNPOISONED: &str = "nothing panics with it";

@@ -1,8 +1,7 @@
 //! What root has set. It is kept where only root can write, and never in the node's directory.
 
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -10,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinvol_service::Plan;
 
 use crate::address::Address;
+use crate::files::write_file;
 use crate::members::Family;
 
 const FOLDER: &str = "/etc/twinvol";
@@ -110,30 +110,6 @@ impl Settings {
         let (ours, theirs) = (&self.plan, &other.plan);
         (&self.source, &ours.mount, &ours.units, &ours.address)
             == (&other.source, &theirs.mount, &theirs.units, &theirs.address)
-    }
-}
-
-/// Durably, and whole or not at all.
-pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let directory = path.parent().expect("it is an absolute path");
-    let write = || -> std::io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
-        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(draft, "{text}")?;
-        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub(crate) fn remove_file(path: &Path) -> Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            Ok(())
-        }
-        outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 

@@ -71,6 +71,11 @@ fn text_of(mut file: File) -> Result<String> {
     Ok(String::from_utf8_lossy(&bytes).trim().to_owned())
 }
 
+/// For a step whose failure must not keep the next from running.
+pub(crate) fn go_on(outcome: Result<()>) {
+    outcome.unwrap_or_else(|error| eprintln!("{error:#}"));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

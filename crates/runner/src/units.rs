@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use crate::settings::{Settings, remove_file, write_file};
+use crate::files::{remove_file, write_file};
+use crate::settings::Settings;
 use crate::systemd::{Properties, systemctl, systemctl_unless};
-use crate::worker::go_on;
+use crate::tool::go_on;
 use crate::{tool, watch};
 
 const CONFIGURATION: &str = "/etc/systemd/system";
@@ -80,12 +81,6 @@ pub(crate) fn start(settings: &Settings, is_called_off: &dyn Fn() -> bool) -> Re
         // Or systemd's own limit on starts would refuse the next try.
         let _ = systemctl(&["reset-failed"], &settings.plan.units);
     })
-}
-
-/// Does not wait for them, and cannot fail.
-pub(crate) fn start_optional(units: &[String]) {
-    let _it_has_not_failed = systemctl(&["reset-failed"], units);
-    go_on(systemctl(&["start", "--no-block"], units).map(drop));
 }
 
 pub(crate) fn stop(Settings { name, plan, .. }: &Settings, have_hung: bool) -> Result<()> {

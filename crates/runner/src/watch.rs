@@ -8,8 +8,7 @@ use anyhow::{Result, ensure};
 use crate::members::Family;
 use crate::settings::Settings;
 use crate::systemd::{Properties, systemctl};
-use crate::units;
-use crate::worker::go_on;
+use crate::tool::go_on;
 
 const STATE: &str = "ActiveState,SubState,FreezerState,Type,RemainAfterExit,Job,NRestarts,Result,\
                      MainPID,PartOf,ConditionResult,ConditionTimestampMonotonic";
@@ -88,6 +87,12 @@ fn unsteady(id: &str) -> String {
     format!("{id} has crashed, and does not run steadily yet; see `journalctl -u {id}`")
 }
 
+/// Does not wait for them, and cannot fail.
+pub(crate) fn start_optional(units: &[String]) {
+    let _it_has_not_failed = systemctl(&["reset-failed"], units);
+    go_on(systemctl(&["start", "--no-block"], units).map(drop));
+}
+
 /// Fails if a unit that the service needs has ended already.
 pub(crate) fn check_start(settings: &Settings) -> Result<()> {
     for unit in Properties::of(&settings.vital_units(), STATE)? {
@@ -137,7 +142,7 @@ impl Watch {
         let units = Vec::from_iter(shown.iter().map(|it| (it, Role::Optional)));
         let Remedies { start, .. } = self.note(&units, Instant::now())?;
         start.iter().for_each(|unit| eprintln!("starting {unit} again"));
-        units::start_optional(&start);
+        start_optional(&start);
         Ok(())
     }
 

@@ -16,9 +16,11 @@ use twinvol_service::runner::{FailedCheck, LAST_USER_LIMIT, Stage, Task};
 use crate::address::Silence;
 use crate::attachment::Attachment;
 use crate::check::Check;
+use crate::files::remove_file;
 use crate::kernel::{self, Kernel};
-use crate::settings::{Settings, remove_file};
-use crate::watch::Watch;
+use crate::settings::Settings;
+use crate::tool::go_on;
+use crate::watch::{self, Watch};
 use crate::{members, mount, recovery, systemd, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
@@ -219,7 +221,7 @@ impl Worker {
         settings.address().map_or(Ok(()), |address| address.hold(silence))?;
         let began = Instant::now();
         units::start(settings, &|| self.board().is_halting)?;
-        units::start_optional(&settings.plan.optional);
+        watch::start_optional(&settings.plan.optional);
         Ok(began.elapsed())
     }
 
@@ -361,7 +363,7 @@ impl Worker {
         go_on(units::stop_or_kill(&only_in(old, &new)));
         go_on(new.write(&Settings::path_in_use(&new.name)));
         self.board().running = Some(Running { settings: new.clone(), ..running.clone() }.into());
-        units::start_optional(&only_in(&new, old));
+        watch::start_optional(&only_in(&new, old));
         watches.units.forget_family();
         watches.check.take_if(|_| new.check != old.check);
         new
@@ -412,8 +414,4 @@ pub(crate) fn detach_orphans(name: &str) -> Result<()> {
 fn close_to_clients(settings: &Settings, have_units_hung: bool) {
     settings.address().iter().for_each(|address| go_on(address.let_go()));
     go_on(units::stop(settings, have_units_hung));
-}
-
-pub(crate) fn go_on(outcome: Result<()>) {
-    outcome.unwrap_or_else(|error| eprintln!("{error:#}"));
 }

@@ -129,7 +129,8 @@ impl Op {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OpId(pub u64);
 
-/// The bytes of a read; empty for every other operation.
+/// The bytes of a read; empty for every other operation. For a running store, the [hashes](crate::hashes) of all
+/// its blocks may follow, if it [wants](Op::wants_hashes) them.
 pub type Outcome = Result<Bytes, DiskError>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

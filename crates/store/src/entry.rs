@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut, Range};
 
 use serde::{Deserialize, Serialize};
 
+use crate::BLOCK_BYTES;
 use crate::BlockSet;
 use crate::disk::File;
 
@@ -39,6 +40,9 @@ pub(crate) const SUPERBLOCKS: [Address; 2] =
     [Address { file: File::Blocks, block: 0 }, Address { file: File::Blocks, block: 1 }];
 /// From format 8 on.
 pub(crate) const TWIN_SUPERBLOCK: Address = Address { file: File::LogTwin, block: 0 };
+
+/// Keeps a lost block's place in the log. It is not zeros, since a failing disk may return those.
+pub(crate) static LOST: [u8; BLOCK_BYTES] = [b'?'; BLOCK_BYTES];
 
 pub(crate) const SLOT_FILES: [File; 2] = [File::Blocks, File::MoreBlocks];
 

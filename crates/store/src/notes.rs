@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::NoteKey;
 
+/// The store's own kind of note, which lists the blocks that could not be moved.
+pub(crate) const NOTES: u8 = u8::MAX;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Notes(BTreeMap<NoteKey, Vec<u8>>);
 
@@ -21,7 +24,7 @@ impl Notes {
 
     #[cfg(test)]
     pub(crate) fn of_the_owner(&self) -> Notes {
-        let all = self.0.range(..NoteKey(crate::unmoved::NOTES, 0));
+        let all = self.0.range(..NoteKey(NOTES, 0));
         Notes(all.map(|(key, bytes)| (*key, bytes.clone())).collect())
     }
 

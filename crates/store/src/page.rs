@@ -169,6 +169,11 @@ fn decode_with<'a>(
         match code {
             SKIP => next = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?),
             SHIFT => shift = u64::from_le_bytes(rest.split_off(..8)?.try_into().ok()?),
+            // Beside a replica or a snapshot, a lookup passes over hundreds of these.
+            OTHER if (1..=wanted.start).contains(&next) => {
+                let version_bytes = 1 + rest.iter().position(|it| it & 0x80 == 0)?;
+                rest = rest.get(version_bytes + DATA_BYTES..)?;
+            }
             OTHER | OTHER_ZERO | SPAN | SPAN_ZERO | VACANT => {
                 let (block, mut holder, mut data) = (next.checked_sub(1)?, Holder::Nobody, None);
                 if code != VACANT {
@@ -189,8 +194,12 @@ fn decode_with<'a>(
             ..OTHER => {
                 let blocks = next..next.checked_add(u32::from(code % LIST) + 1)?;
                 let width = if code < LIST { 4 } else { DATA_BYTES };
-                let (all, found) =
-                    (rest.split_off(..blocks.len() * width)?, overlap(&blocks, wanted));
+                let all = rest.split_off(..blocks.len() * width)?;
+                if blocks.end <= wanted.start {
+                    (next, body) = (blocks.end, rest);
+                    continue;
+                }
+                let found = overlap(&blocks, wanted);
                 let skipped = (found.start - blocks.start) as usize * width;
                 let bytes = all.get(skipped..skipped + found.len() * width).unwrap_or_default();
                 if code < LIST {

@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::contents::Contents;
 use super::contents::parked::Lot;
+use super::contents::{Contents, Twins};
 use super::entry::{Address, narrow};
 use super::io::retries::may_pass;
 use super::io::{Io, RETRY_AFTER, Reader, Writer, write_durably};
 use super::tuning::Paging;
-use super::twinning::Twins;
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BLOCK_BYTES, BlockSet, Set, VersionId, format};
 

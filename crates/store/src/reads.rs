@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use super::contents::Contents;
 use super::entry::{Entry, Source};
+use super::io::gather::Found;
 use super::io::{Io, Reader};
 use super::log::commit::Commits;
 use super::map::block::Block;
 use super::map::cache::Cache;
 use crate::ReadId;
-use crate::disk::Outcome;
 
 #[derive(Default)]
 struct Read {
@@ -78,7 +78,7 @@ impl Reads {
         id
     }
 
-    pub(crate) fn complete(&mut self, id: ReadId, found: Vec<Outcome>) {
+    pub(crate) fn complete(&mut self, id: ReadId, found: Found) {
         let Read { mut blocks, awaited } = self.pending.remove(&id).expect("it finishes once");
         awaited.into_iter().zip(found).for_each(|(index, data)| blocks[index].offer(data.ok()));
         self.finished.push((id, blocks));

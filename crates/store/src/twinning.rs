@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::contents::Contents;
 use crate::contents::directory::Segment;
+use crate::contents::{Contents, Twins};
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::entry::Units;
 use crate::io::{Io, Writer, write_durably};
@@ -35,16 +35,6 @@ const AGAIN_AFTER: Duration = Duration::from_secs(60);
 const MOST_READS: u32 = 60;
 /// A commit may have to wait behind so many zeros.
 const PIECE_BLOCKS: u32 = 64;
-
-/// How much of the map has its twin.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Twins {
-    #[default]
-    None,
-    /// What a twin lacks is no damage yet.
-    Some,
-    All,
-}
 
 #[derive(Default)]
 enum Stage {

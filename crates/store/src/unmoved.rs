@@ -15,12 +15,11 @@ use crate::contents::Contents;
 use crate::disk::File;
 use crate::entry::{Address, Name, Units};
 use crate::io::RETRY_AFTER;
+use crate::notes::NOTES;
 use crate::reads::Reads;
 use crate::repairs::Repairs;
 use crate::{NoteKey, ReadId, Record, format};
 
-/// The store's own kind of note.
-pub(crate) const NOTES: u8 = u8::MAX;
 /// 1 GiB. More are no bad sectors, so the store fails. No visit may wait for repairs, since those wait for it.
 pub(crate) const MOST_UNMOVED: usize = 1 << 18;
 /// The pause between two passes doubles up to this, since each read of a bad sector may stall its disk.

@@ -29,6 +29,7 @@ mod mount;
 mod operators;
 mod recover;
 mod recovery;
+mod retire;
 mod service;
 mod set;
 mod settle;
@@ -132,9 +133,11 @@ fn run(command: Command) -> Result<()> {
             recovery::take_backups(&node.directory(), &consent)
         }
         Command::Accept { node, blank, consent, .. } => {
+            let blank = if blank { recovery::Blank::Wanted } else { recovery::Blank::NotWanted };
             recovery::accept(&node.directory(), blank, &consent)
         }
         Command::Grow { node, size, json } => grow::grow(&node.directory(), size.0, json),
+        Command::Retire(args) => retire::retire(&args),
         Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),

@@ -91,17 +91,30 @@ fn show_and_promote(
     Ok(())
 }
 
-pub(super) fn accept(node: &impl Daemon, blank: bool, consent: &Consent) -> Result<()> {
+/// Whether `accept` may start a blank volume.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Blank {
+    Wanted,
+    NotWanted,
+    NotFromAfar,
+}
+
+pub(super) fn accept(node: &impl Daemon, blank: Blank, consent: &Consent) -> Result<()> {
     as_shown(consent.yes, || {
         let Response::WouldAccept(acceptance) = node.ask(&Query::PreviewAccept)? else {
             return Err(unexpected());
         };
         let is_blank = acceptance.adoption == Some(Adoption::Blank);
+        let way = match blank {
+            Blank::NotFromAfar => "log in to that node, and use `twinvol accept` there",
+            Blank::Wanted | Blank::NotWanted => "pass --blank",
+        };
+        let blank = blank == Blank::Wanted;
         ensure!(
             blank || !is_blank,
             "this node's disk is empty or has yet to be filled, so it has no volume to go on with; \
              mount its data directory, bring the other node back, or see `twinvol copies`; only if \
-             the whole volume is gone for good, pass --blank to start a blank one"
+             the whole volume is gone for good, {way} to start a blank one"
         );
         ensure!(is_blank || !blank, "this node needs no blank volume; run this without --blank");
         let status = node.report()?.status;
@@ -230,9 +243,12 @@ fn check_no_lone_snapshot(directory: &Directory) -> Result<()> {
 }
 
 pub(super) fn attach(directory: &Directory, json: bool) -> Result<()> {
+    // This comes first, since a daemon that is not running cannot start on a disk of root's.
+    let given = directory
+        .check_mount()
+        .and_then(|()| service::owner::hand_over_data(directory.path(), &directory.data()));
     let mut daemon = Connection::require(directory)?;
-    directory.check_mount()?;
-    service::owner::hand_over_data(directory.path(), &directory.data())?;
+    given?;
     let Response::Attached { empty } = daemon.ask(&Query::Attach)? else {
         return Err(unexpected());
     };

@@ -4,11 +4,13 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use twinvol_admin::control::client::Daemon;
 use twinvol_admin::control::{Query, Subject};
+use twinvol_admin::evidence::{self, Evidence};
 use twinvol_admin::report::CopyReport;
 use twinvol_mirror::{CopyId, EvidenceFile, Refusal};
 use twinvol_recover::case::{self, Case, Origin};
@@ -30,15 +32,32 @@ pub(super) struct Settle {
 
 pub(super) fn settle(Settle { node, id, evidence: file }: &Settle) -> Result<()> {
     let directory = node.directory();
-    if file.is_dir() {
-        return with_case(&directory, *id, file);
-    }
-    let (copy, evidence) = (find(&directory, *id)?, read(file)?);
-    readings::note_evidence(&directory, *id, &copy, &evidence, file)?;
-    record(&directory, *id, &copy, &evidence)
+    with(&directory, *id, file, |copy, it| {
+        let fingerprint = || readings::fingerprint(&directory, Subject::Copy(*id));
+        evidence::note(&directory, copy, it, fingerprint)
+    })
 }
 
-pub(super) fn with_case(node: &impl Daemon, id: CopyId, folder: &Path) -> Result<()> {
+/// `weigh` holds a file against what was mounted. A case names its copy by itself.
+pub(super) fn with(
+    node: &impl Daemon,
+    id: CopyId,
+    path: &Path,
+    weigh: impl FnOnce(&CopyReport, &Evidence) -> Result<()>,
+) -> Result<()> {
+    if path.is_dir() {
+        return with_case(node, id, path);
+    }
+    let (copy, file) = (find(node, id)?, read(path)?);
+    let written = path.metadata().ok().filter(|it| it.is_file()).and_then(|it| it.modified().ok());
+    let written = written.map(|it| it.duration_since(UNIX_EPOCH).unwrap_or_default());
+    let written_unix_millis = written.and_then(|it| it.as_millis().try_into().ok());
+    let evidence = Evidence { file, written_unix_millis };
+    weigh(&copy, &evidence)?;
+    record(node, id, &copy, &evidence.file)
+}
+
+fn with_case(node: &impl Daemon, id: CopyId, folder: &Path) -> Result<()> {
     let copy = find(node, id)?;
     check_case(node, id, &copy, folder)?;
     let name = Path::new(folder.canonicalize()?.file_name().unwrap_or_default()).join(case::RECORD);

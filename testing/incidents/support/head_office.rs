@@ -17,6 +17,7 @@ pub(crate) struct HeadOffice {
     /// Depots are on side A.
     pub(crate) link: Link,
     files: TempDir,
+    scheme: &'static str,
 }
 
 /// Where `make test` installs it, or else on the path.
@@ -33,7 +34,7 @@ impl HeadOffice {
 
     pub(crate) fn start_in(folder: &Path) -> HeadOffice {
         let files = TempDir::with_prefix_in("twinvol-s3-", folder).unwrap();
-        let mut office = HeadOffice { server: None, link: Link::new(), files };
+        let mut office = HeadOffice { server: None, link: Link::new(), files, scheme: "http" };
         office.start_server();
         let policy = office.files.path().join("policy.json");
         fs::write(&policy, HeadOffice::manuals("json")).unwrap();
@@ -48,6 +49,24 @@ impl HeadOffice {
     pub(crate) fn manuals(language: &str) -> &'static str {
         let (_, rest) = MANUAL.split_once(&format!("```{language}\n")).unwrap();
         rest.split_once("```").unwrap().0
+    }
+
+    /// From now on the server speaks only HTTPS. Returns the file of the authority that vouches for it.
+    pub(crate) fn turn_to_https(&mut self) -> PathBuf {
+        let folder = self.files.path().join(".minio/certs");
+        fs::create_dir_all(&folder).unwrap();
+        let new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1";
+        let script = format!(
+            "{new} -subj /CN=office -keyout ../ca.key -out ../ca.pem && \
+             {new} -subj /CN=store -keyout private.key -out public.crt -CA ../ca.pem -CAkey ../ca.key \
+             -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{}",
+            Link::HOSTS[1]
+        );
+        run(Command::new("sh").args(["-c", &script]).current_dir(&folder)).ok();
+        self.kill_server();
+        self.scheme = "https";
+        self.start_server();
+        folder.with_file_name("ca.pem")
     }
 
     pub(crate) fn start_server(&mut self) {
@@ -81,8 +100,10 @@ impl HeadOffice {
 
     fn client(&self) -> Command {
         let mut command = self.command(Side::B, &program("mc"));
-        command.env("MC_HOST_hq", format!("http://office:{SECRET}@127.0.0.1:9000"));
-        command.env("MC_HOST_york", format!("http://york:{SECRET}@127.0.0.1:9000"));
+        let scheme = self.scheme;
+        command.env("MC_HOST_hq", format!("{scheme}://office:{SECRET}@127.0.0.1:9000"));
+        command.env("MC_HOST_york", format!("{scheme}://york:{SECRET}@127.0.0.1:9000"));
+        command.env("MC_INSECURE", "true");
         command
     }
 
@@ -105,12 +126,13 @@ impl HeadOffice {
 
     /// The same, with that user's credentials.
     pub(crate) fn at_depot_as(&self, user: &str, arguments: &[&str]) -> Command {
-        signed_in(self.at_depot(arguments), user)
+        self.signed_in(self.at_depot(arguments), user)
     }
 
     /// `twinvol backup` at head office.
     pub(crate) fn backup(&self, arguments: &[&str]) -> twinvol_rig::Output {
-        run(signed_in(self.command(Side::B, BINARY.as_ref()), "office")
+        run(self
+            .signed_in(self.command(Side::B, BINARY.as_ref()), "office")
             .arg("backup")
             .args(arguments))
     }
@@ -123,10 +145,10 @@ impl HeadOffice {
             .enter(|| fs::read_to_string("/proc/thread-self/net/dev").unwrap());
         table.split_once("fibre:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
     }
-}
 
-fn signed_in(mut command: Command, user: &str) -> Command {
-    command.env("AWS_ENDPOINT_URL", format!("http://{}:9000", Link::HOSTS[1]));
-    command.envs([("AWS_ACCESS_KEY_ID", user), ("AWS_SECRET_ACCESS_KEY", SECRET)]);
-    command
+    fn signed_in(&self, mut command: Command, user: &str) -> Command {
+        command.env("AWS_ENDPOINT_URL", format!("{}://{}:9000", self.scheme, Link::HOSTS[1]));
+        command.envs([("AWS_ACCESS_KEY_ID", user), ("AWS_SECRET_ACCESS_KEY", SECRET)]);
+        command
+    }
 }

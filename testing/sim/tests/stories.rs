@@ -23,9 +23,9 @@ fn read(path: &Path) -> Story {
 
 #[test]
 fn the_known_issues_or_the_limits_name_every_story_that_still_fails() {
-    let docs = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs");
-    let pages = ["known-issues.md", "guarantees.md"];
-    let issues = pages.map(|it| std::fs::read_to_string(docs.join(it)).unwrap()).concat();
+    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let pages = ["docs/known-issues.md", "testing/limits.md"];
+    let issues = pages.map(|it| std::fs::read_to_string(top.join(it)).unwrap()).concat();
     let mut paths = stories();
     paths.retain(|path| {
         let name = format!("`{}`", path.file_stem().unwrap().display());

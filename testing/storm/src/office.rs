@@ -147,6 +147,8 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     fs::create_dir_all(&args.out)?;
     let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, args.port))
         .with_context(|| format!("cannot listen on {}", args.port))?;
+    // All rooms call at once. One that a short queue has dropped waits for ever, since the office speaks first.
+    socket2::SockRef::from(&listener).listen(i32::MAX)?;
     listener.set_nonblocking(true)?;
     let (plans, nodes): (Vec<_>, Vec<_>) = thread::scope(|scope| {
         let mut calls = Vec::new();

@@ -113,6 +113,8 @@ pub(crate) struct Figures {
     pub power_losses_with_stakes: u64,
     /// The first of its splits, if the pair is never cut.
     pub partings: Vec<Parting>,
+    /// Likewise, the first spans in which some write was in a wait of over 0.1 s.
+    pub freezes: Vec<Range<f64>>,
     /// Of the machine that it ran on.
     pub testimony: Testimony,
     pub was_diverged: bool,

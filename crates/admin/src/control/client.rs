@@ -79,6 +79,7 @@ impl Connection {
                 | Query::ReloadKeys
                 | Query::Empty
                 | Query::Grow { .. }
+                | Query::Retire(..)
                 | Query::Import
                 | Query::Settle(..)
                 | Query::Service(_)

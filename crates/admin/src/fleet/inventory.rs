@@ -24,13 +24,12 @@ pub struct Entry {
 /// Each pair's name and lines. No more than two of them have an endpoint.
 pub type Inventory = BTreeMap<String, Vec<Entry>>;
 
-pub fn read(path: &Path) -> Result<Inventory> {
+/// With the keys as they stand in the file. [`super::later_keys::read_inventory`] has the latest.
+pub(super) fn read(path: &Path) -> Result<Inventory> {
     let shown = path.display();
     let advice = format!("pass --inventory, or make that file: {REMEDY}");
-    let mut inventory =
-        parse(&text::read_lossy(path).map_err(|it| text::explain(it, path, &advice))?);
+    let inventory = parse(&text::read_lossy(path).map_err(|it| text::explain(it, path, &advice))?);
     ensure!(!inventory.is_empty(), "{shown} lists no nodes; {REMEDY}");
-    super::later_keys::apply(path, &mut inventory)?;
     Ok(inventory)
 }
 

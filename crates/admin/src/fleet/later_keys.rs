@@ -18,7 +18,14 @@ fn beside(inventory: &Path) -> PathBuf {
     inventory.canonicalize().unwrap_or_else(|_| inventory.into()).with_added_extension("keys")
 }
 
-pub(super) fn apply(path: &Path, inventory: &mut Inventory) -> Result<()> {
+/// With each node's latest key.
+pub fn read_inventory(path: &Path) -> Result<Inventory> {
+    let mut inventory = inventory::read(path)?;
+    apply(path, &mut inventory)?;
+    Ok(inventory)
+}
+
+fn apply(path: &Path, inventory: &mut Inventory) -> Result<()> {
     let path = beside(path);
     let text = match text::read_lossy(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),

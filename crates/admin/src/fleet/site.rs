@@ -41,7 +41,7 @@ impl Site {
         if let Some(asset) = page::asset(path) {
             return Ok(asset);
         }
-        let mut inventory = inventory::read(&self.inventory)?;
+        let mut inventory = later_keys::read_inventory(&self.inventory)?;
         if path == "/" {
             let pairs = self.fleet.get((), || self.survey(inventory));
             return Ok(page::fleet(&pairs));
@@ -50,12 +50,7 @@ impl Site {
             return targets(&inventory, request.host.context("the request has no Host")?);
         }
         if let Some((_, node)) = nodes(&inventory).find(|it| metrics_path(it.1) == path) {
-            let Response::Metrics(lines) =
-                ask_within(node, &self.key, &Query::Metrics, self.timeout)?
-            else {
-                bail!(Failure::Nonsense);
-            };
-            return Ok(Reply::found(metrics::PLAIN, lines.join("\n") + "\n"));
+            return Ok(Reply::found(metrics::PLAIN, self.metrics(node)?.join("\n") + "\n"));
         }
         let name = path.strip_prefix(page::PAIR_PATH).unwrap_or_default();
         let Some(lines) = inventory.remove_entry(name) else {
@@ -67,6 +62,20 @@ impl Site {
             (pair, diffs)
         });
         Ok(page::pair(pair, diffs))
+    }
+
+    fn metrics(&self, node: &Endpoint) -> Result<Vec<String>> {
+        let ask = |query| ask_within(node, &self.key, query, self.timeout);
+        // Release 0.3.0 gives only its status, which has all but the latencies.
+        let answer = match ask(&Query::Metrics) {
+            Err(Failure::Refused(_)) => ask(&Query::Status),
+            answer => answer,
+        };
+        match answer? {
+            Response::Metrics(lines) => Ok(lines),
+            Response::Status(report) => Ok(metrics::plain_lines(&report)),
+            _ => bail!(Failure::Nonsense),
+        }
     }
 
     fn survey(&self, inventory: inventory::Inventory) -> Vec<Pair> {

@@ -1,12 +1,16 @@
 //! The depot's side. Both nodes run this, and neither keeps anything but what is at the target and
 //! in the pair's snapshots. So the next step is the same on both, after any kill.
 
+mod changes;
+pub(crate) mod claim;
 mod node;
 pub(crate) mod send;
 mod settings;
+pub(crate) mod source;
 mod standing;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,19 +22,21 @@ use twinvol_host::directory::backup::BackupFile;
 use twinvol_host::units::{size, unix_time};
 use twinvol_mirror::State;
 
+use self::claim::{Claim, TakenOver};
 pub use self::node::note_restore;
 pub use self::settings::Settings;
 use self::standing::{Standing, has_own_side, has_source, is_dead, since_last_backup, snapshot_of};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
-use crate::packer::BYTES_UNDER_WAY;
 use crate::store::{Damaged, Store};
 
-/// How long the other node may send nothing before this one goes on with its backup, beyond what `limit` explains.
+/// How long the other node may send nothing before this one goes on with its backup, beyond the time of its [`Claim`].
 const STALL_IF_ASKED: Duration = Duration::from_secs(15);
 const STALL_ON_SCHEDULE: Duration = Duration::from_secs(15 * 60);
 /// A new try would first have to read again what has been sent.
 const PATIENCE_ON_SCHEDULE: Duration = Duration::from_secs(30 * 60);
+/// Between two looks at the other node's progress, which take from its link.
+const PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(3);
 /// Of backups that one turn begins. Only a prune or the other node spoils one.
 const MOST_BEGINNINGS: usize = 5;
 
@@ -47,10 +53,17 @@ pub struct Wish {
 pub struct Depot {
     directory: Directory,
     catalogue: Catalogue,
-    /// By the folders that the other node is filling: how many objects each has had, and since when.
-    watched: HashMap<String, (usize, Instant)>,
+    /// By the folders that the other node is filling.
+    watched: HashMap<String, Watch>,
     /// The backup whose age counts for this node.
     latest: Option<Plan>,
+}
+
+/// The last claim's number and the count of objects, which have been the same since then.
+struct Watch {
+    claim: u64,
+    objects: usize,
+    since: Instant,
 }
 
 struct Turn<'a> {
@@ -121,10 +134,14 @@ impl Depot {
             let (store, asked_after) = (&mut store, self.catalogue.last_number);
             let mut turn =
                 Turn { store, settings, wish, asked_after, is_granted: false, beginnings: 0 };
+            let mut pause = *PAUSES.start();
             loop {
                 match self.step(&mut turn)? {
                     Step::Again => {}
-                    Step::Wait if wish.is_now => std::thread::sleep(Duration::from_millis(250)),
+                    Step::Wait if wish.is_now => {
+                        std::thread::sleep(pause);
+                        pause = (pause + pause / 4).min(*PAUSES.end());
+                    }
                     Step::Wait => return Ok(()),
                     Step::Done => {
                         self.watched.clear();
@@ -212,11 +229,12 @@ impl Depot {
                 && it.node != status.node
                 && !is_dead(&self.catalogue, report, it)
         };
-        for folder in
-            Vec::from_iter(self.catalogue.unfinished().filter(is_theirs).map(Plan::folder))
-        {
-            if is_one_volume && !turn.wish.is_full && !self.has_stalled(turn, report, &folder)? {
-                return Ok(Step::Wait);
+        for plan in Vec::from_iter(self.catalogue.unfinished().filter(is_theirs).cloned()) {
+            if is_one_volume && !turn.wish.is_full {
+                let claim = Claim::latest(turn.store, &plan)?;
+                if !self.has_stalled(turn, report, &plan.folder(), Some(&claim))? {
+                    return Ok(Step::Wait);
+                }
             }
         }
         while let Some(taken) = report.snapshots.iter().find(|it| node::number(it) == Some(number))
@@ -225,7 +243,7 @@ impl Depot {
                 // A kill came before its plan.
                 return node::release(&self.directory, taken).map(|()| Step::Again);
             }
-            if is_one_volume && !self.has_stalled(turn, report, &taken.id)? {
+            if is_one_volume && !self.has_stalled(turn, report, &taken.id, None)? {
                 return Ok(Step::Wait);
             }
             number += 1;
@@ -341,9 +359,7 @@ impl Depot {
     }
 
     fn go_on(&mut self, turn: &mut Turn, report: &Report, plan: &Plan) -> Result<Step> {
-        if plan.node != report.status.node && !self.has_stalled(turn, report, &plan.folder())? {
-            return Ok(Step::Wait);
-        }
+        let Some(claim) = self.claim(turn, report, plan)? else { return Ok(Step::Wait) };
         let base = plan.base.as_ref().and_then(|it| self.catalogue.get(it));
         // Only a snapshot can be counted from, and the base is read that way too.
         let has_base =
@@ -353,10 +369,16 @@ impl Depot {
         if !turn.wish.is_now {
             turn.store.patience = PATIENCE_ON_SCHEDULE;
         }
-        let sent =
-            send::finish(turn.store, &self.catalogue, plan, (&self.directory, has_base), &files);
+        let sent = claim.keep_during(turn.store, plan, |activity| {
+            let source = (&self.directory, has_base);
+            send::finish(turn.store, &self.catalogue, plan, source, &files, activity)
+        });
         turn.store.patience = patience;
         if let Err(error) = sent {
+            if error.is::<TakenOver>() {
+                eprintln!("The other node has taken backup {} over.", plan.name);
+                return Ok(Step::Again);
+            }
             // A later snapshot may have that block again.
             if let Some(snapshot) =
                 snapshot_of(report, plan).filter(|_| error.is::<send::Unreadable>())
@@ -369,6 +391,10 @@ impl Depot {
             // The other node has finished it too, and released a snapshot that was being read.
             let is_whole = error.downcast_ref::<crate::store::Unusable>().is_none()
                 && self.catalogue.reload(turn.store).is_ok_and(|it| it.get(&plan.name).is_some());
+            let has_lost_base = |now: Report| base.is_some_and(|it| !has_source(&now, &it.plan));
+            if !is_whole && has_base && node::report(&self.directory).is_ok_and(has_lost_base) {
+                return Ok(Step::Again);
+            }
             if !is_whole {
                 return Err(error.context(format!(
                     "backup {} is not whole, and goes on at the next try",
@@ -385,23 +411,42 @@ impl Depot {
         Ok(Step::Again)
     }
 
-    /// Nothing has come into this folder for too long. If that is wrong, a backup is only sent twice.
-    fn has_stalled(&mut self, turn: &Turn, report: &Report, folder: &str) -> Result<bool> {
+    /// `None` while the other node sends it.
+    fn claim(&mut self, turn: &Turn, report: &Report, plan: &Plan) -> Result<Option<Claim>> {
+        let (claim, node) = (Claim::latest(turn.store, plan)?, &report.status.node);
+        if claim.node == *node {
+            Ok(Some(claim))
+        } else if self.has_stalled(turn, report, &plan.folder(), Some(&claim))? {
+            claim.pass_to(turn.store, plan, node)
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// Neither an object nor a claim has come for this folder for too long.
+    fn has_stalled(
+        &mut self,
+        turn: &Turn,
+        report: &Report,
+        folder: &str,
+        claim: Option<&Claim>,
+    ) -> Result<bool> {
         let limit = match (turn.wish.is_now, report.status.linked) {
             (true, false) => return Ok(true),
             (true, true) => STALL_IF_ASKED,
             (false, _) => turn.settings.every.clamp(STALL_IF_ASKED, STALL_ON_SCHEDULE),
         };
-        let packs = turn.settings.limit.map_or(0, |it| BYTES_UNDER_WAY / it.0);
-        let known = self.watched.get(folder);
-        if known.is_some_and(|it| it.1.elapsed() < limit + Duration::from_secs(packs)) {
+        let (number, time) = claim.map(|it| (it.number, it.time())).unwrap_or_default();
+        let known = self.watched.get(folder).filter(|it| it.claim == number);
+        if known.is_some_and(|it| it.since.elapsed() < limit + time) {
             return Ok(false);
         }
-        let count = turn.store.list(folder)?.len();
-        if known.is_some_and(|it| it.0 == count) {
+        let objects = turn.store.list(folder)?.len();
+        if known.is_some_and(|it| it.objects == objects) {
             return Ok(true);
         }
-        self.watched.insert(folder.into(), (count, Instant::now()));
+        let watch = Watch { claim: number, objects, since: Instant::now() };
+        self.watched.insert(folder.into(), watch);
         Ok(false)
     }
 

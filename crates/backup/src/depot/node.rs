@@ -11,7 +11,7 @@ use twinvol_history::WriteNumber;
 use twinvol_host::directory::Directory;
 use twinvol_mirror::CopyId;
 
-use super::send::{Found, Source};
+use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
 use crate::format::{BLOCK, number_of};
 

@@ -1,40 +1,23 @@
 //! Sends one planned backup. It keeps no state, so either node can go on from what is at the target.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 
+use super::changes::{Comparison, UnreadableBase};
+use super::claim::Activity;
+use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
 use crate::format::{
-    self, BEGUN, BLOCK, Digest, File, JSON, Kind, Plan, Record, SENT_RECORDS, SUM,
+    self, BEGUN, BLOCK, Digest, File, JSON, Kind, Layer, Plan, Record, SENT_RECORDS,
 };
-use crate::packer::{Packer, write_layer};
+use crate::packer::write_layer;
 use crate::read;
 use crate::store::Store;
-use crate::sweep::{Reading, Sweep};
+use crate::sweep::Reading;
 
 /// A file that only grows sends only its last piece again.
 const PIECE_BYTES: usize = 128 << 10;
-
-/// Of data, or else zeros.
-type Visit<'a> = &'a mut dyn FnMut(Range<u64>, Option<&[u8]>) -> Result<()>;
-
-pub(crate) enum Found<'a> {
-    Data(&'a [u8]),
-    Zeros,
-    Unreadable,
-}
-
-pub(crate) trait Source {
-    /// A snapshot or a copy, in order: all of its data, or where it differs from the snapshot `since`.
-    fn read(
-        &self,
-        id: &str,
-        since: Option<&str>,
-        visit: &mut dyn FnMut(Range<u64>, Found) -> Result<()>,
-    ) -> Result<()>;
-}
 
 #[derive(Debug, thiserror::Error)]
 #[error("the volume's byte {0} is unreadable, so it gives no whole backup; see `twinvol status`")]
@@ -57,50 +40,16 @@ pub(crate) fn finish(
     plan: &Plan,
     (source, has_base): (&impl Source, bool),
     files: &[(String, Vec<u8>)],
+    activity: &Activity,
 ) -> Result<Record> {
-    let (base, folder) = (plan.base.as_ref().and_then(|it| catalogue.get(it)), plan.folder());
-    let mut unreadable_blocks = 0;
-    let mut read = |since, visit: Visit| {
-        source.read(&plan.source, since, &mut |blocks, found| match found {
-            Found::Data(data) => visit(blocks, Some(data)),
-            Found::Zeros => visit(blocks, None),
-            Found::Unreadable if plan.kind == Kind::Copy => {
-                unreadable_blocks += blocks.end - blocks.start;
-                visit(blocks, None)
+    let folder = plan.folder();
+    let (layer, digest, unreadable_blocks) =
+        match send_layer(store, catalogue, plan, (source, has_base), activity) {
+            Err(error) if error.is::<UnreadableBase>() => {
+                send_layer(store, catalogue, plan, (source, false), activity)?
             }
-            Found::Unreadable => bail!(Unreadable(blocks.start * BLOCK as u64)),
-        })
-    };
-    // What stays of the base, and the snapshot that shows the rest.
-    let known = match base {
-        None => Some((Digest(0), None)),
-        Some(base) if has_base => overwritten(source, &base.plan.source, &plan.source)?
-            .map(|it| (base.digest.minus(it), Some(base.plan.source.as_str()))),
-        Some(_) => None,
-    };
-    let (layer, digest) = if let Some((stays, since)) = known {
-        let (layer, added) = write_layer(store, &folder, base.is_some(), |packer| {
-            read(since, &mut |blocks, data| match data {
-                Some(data) => packer.put(blocks.start, data),
-                None => packer.zero(blocks),
-            })
-        })?;
-        (layer, stays.plus(added))
-    } else {
-        let base = &base.expect("or nothing would be unknown").plan.name;
-        let sweep = read::sweep(store, catalogue, base, Reading::Sums)?;
-        let mut comparison =
-            Comparison { sweep, stretch: 0..0, sums: Vec::new(), digest: Digest(0) };
-        let (layer, _) = write_layer(store, &folder, true, |packer| {
-            read(None, &mut |blocks, data| {
-                let mut each = blocks.zip(data.unwrap_or_default().chunks(BLOCK));
-                each.try_for_each(|(number, block)| comparison.put(packer, number, block))
-            })?;
-            comparison.pass_to(packer, u64::MAX)
-        })?;
-        (layer, comparison.digest)
-    };
-
+            outcome => outcome?,
+        };
     let record = Record {
         plan: plan.clone(),
         layer: store.save(&folder, &serde_json::to_vec(&layer)?)?,
@@ -127,58 +76,52 @@ pub(crate) fn finish(
     Ok(record)
 }
 
-/// The total of the sums that `old` has where `new` differs. `None` if one of them is unreadable.
-fn overwritten(source: &impl Source, old: &str, new: &str) -> Result<Option<Digest>> {
-    let mut total = Some(Digest(0));
-    source.read(old, Some(new), &mut |blocks, found| {
-        match found {
-            Found::Data(data) => {
-                total = total.map(|it| it.plus(Digest::of_blocks(blocks.start, data)))
+/// Returns the layer, the backup's digest, and how many blocks of a copy were unreadable.
+fn send_layer(
+    store: &Store,
+    catalogue: &Catalogue,
+    plan: &Plan,
+    (source, has_base): (&impl Source, bool),
+    activity: &Activity,
+) -> Result<(Layer, Digest, u64)> {
+    let (folder, mut unreadable_blocks) = (plan.folder(), 0);
+    let mut read = |since, put: &mut dyn FnMut(u64, &[u8]) -> Result<()>| {
+        source.read(&plan.source, since, &mut |blocks, found| {
+            activity.has_read()?;
+            match found {
+                Found::Data(data) => put(blocks.start, data)?,
+                Found::Zeros => {}
+                Found::Unreadable if plan.kind == Kind::Copy => {
+                    unreadable_blocks += blocks.end - blocks.start
+                }
+                Found::Unreadable => bail!(Unreadable(blocks.start * BLOCK as u64)),
             }
-            Found::Zeros => {}
-            Found::Unreadable => total = None,
-        }
-        Ok(())
+            Ok(())
+        })
+    };
+    let Some(base) = plan.base.as_ref().and_then(|it| catalogue.get(it)) else {
+        let (layer, digest) = write_layer(store, &folder, false, |packer| {
+            read(None, &mut |first, data| packer.put(first, data))
+        })?;
+        return Ok((layer, digest, unreadable_blocks));
+    };
+    let since = Some(base.plan.source.as_str()).filter(|_| has_base);
+    let (layer, digest) = std::thread::scope(|scope| {
+        let mut comparison = match since {
+            Some(old) => Comparison::with_snapshot(scope, source, [old, &plan.source]),
+            None => {
+                let sweep = read::sweep(store, catalogue, &base.plan.name, Reading::Sums)?;
+                Comparison::with_target(sweep)
+            }
+        };
+        let (layer, _) = write_layer(store, &folder, true, |packer| {
+            read(since, &mut |first, data| comparison.put(packer, first, data))?;
+            comparison.pass_to(packer, u64::MAX)
+        })?;
+        let unread = since.map_or(Digest(0), |_| base.digest.minus(comparison.removed));
+        anyhow::Ok((layer, unread.plus(comparison.added)))
     })?;
-    Ok(total)
-}
-
-/// Finds the changes without the base's snapshot, by the sums that are at the target.
-struct Comparison<'a> {
-    sweep: Sweep<'a>,
-    /// What is left of the base's next stretch of data, and all of that stretch's sums.
-    stretch: Range<u64>,
-    sums: Vec<u8>,
-    digest: Digest,
-}
-
-impl Comparison<'_> {
-    /// The source has zeros from its last block up to this one.
-    fn pass_to(&mut self, packer: &mut Packer, number: u64) -> Result<()> {
-        loop {
-            let end = number.clamp(self.stretch.start, self.stretch.end);
-            packer.zero(std::mem::replace(&mut self.stretch.start, end)..end)?;
-            if !self.stretch.is_empty() {
-                return Ok(());
-            }
-            let Some(stretch) = self.sweep.next_stretch()? else { return Ok(()) };
-            if let Some(sums) = self.sweep.top(&stretch)? {
-                (self.sums, self.stretch) = (sums.into(), stretch);
-            }
-        }
-    }
-
-    fn put(&mut self, packer: &mut Packer, number: u64, block: &[u8]) -> Result<()> {
-        self.pass_to(packer, number)?;
-        let (new, mut old) = (format::sum(number, block), Digest(0));
-        if self.stretch.contains(&number) {
-            let at = self.sums.len() - usize::try_from(self.stretch.end - number)? * SUM;
-            old = Digest::of_sums(&self.sums[at..][..SUM]);
-            self.stretch.start += 1;
-        }
-        self.digest = self.digest.plus(new);
-        if new == old { Ok(()) } else { packer.put(number, block) }
-    }
+    Ok((layer, digest, unreadable_blocks))
 }
 
 fn send_files(

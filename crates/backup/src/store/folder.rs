@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use tempfile::PersistError;
 
 use super::{Backend, Body, Object};
-use crate::format::SENT;
+use super::{SENT, SENT_DATA};
 
 pub(super) struct Folder(pub(super) PathBuf);
 
@@ -90,7 +90,7 @@ impl Backend for Folder {
         if_present(fs::remove_file(&path))?;
         let folder = path.parent().expect("it is in the target");
         if_present(File::open(folder))?.map(|it| it.sync_all()).transpose()?;
-        if key.starts_with(crate::format::SENT_DATA) {
+        if key.starts_with(SENT_DATA) {
             let _unless_it_has_more = fs::remove_dir(folder);
         }
         Ok(())

@@ -16,6 +16,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::s3::{Access, Key};
 
+/// Decompressed. The layer of a full 16 TiB is the largest object.
+pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 30;
+pub(crate) const SENT: &str = "sent";
+pub(crate) const SENT_DATA: &str = "sent/data";
+
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +140,7 @@ pub struct Store {
     /// When the limit allows the next byte.
     next_byte: Mutex<Instant>,
     sent_bytes: AtomicU64,
+    created_objects: AtomicU64,
 }
 
 impl Store {
@@ -150,18 +156,23 @@ impl Store {
             bytes_per_second: None,
             next_byte: Instant::now().into(),
             sent_bytes: 0.into(),
+            created_objects: 0.into(),
         })
     }
 
     /// Makes a folder a target. Only this does, so that nothing fills a mount point whose disk is away.
     pub fn prepare(target: &Target) -> Result<()> {
         let Target::Folder(path) = target else { return Ok(()) };
-        folder::make(&path.join(crate::format::SENT))
+        folder::make(&path.join(SENT))
             .with_context(|| format!("cannot make {} a target for backups", path.display()))
     }
 
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn created_objects(&self) -> u64 {
+        self.created_objects.load(Ordering::Relaxed)
     }
 
     pub(crate) fn list(&self, folder: &str) -> Result<Vec<Object>> {
@@ -181,7 +192,10 @@ impl Store {
 
     /// False if it exists. That may be from a try whose answer was lost.
     pub(crate) fn create(&self, key: &str, bytes: &[u8]) -> Result<bool> {
-        self.persist("write to", || self.backend.create(key, Body { bytes, store: self }))
+        let is_new =
+            self.persist("write to", || self.backend.create(key, Body { bytes, store: self }))?;
+        self.created_objects.fetch_add(is_new.into(), Ordering::Relaxed);
+        Ok(is_new)
     }
 
     pub(crate) fn delete(&self, key: &str) -> Result<()> {

@@ -15,8 +15,8 @@ use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, SendBody};
 
+use super::MAX_OBJECT_BYTES;
 use super::{Backend, Body, Object, Passing};
-use crate::format::MAX_OBJECT_BYTES;
 
 const SIGNED_FOR: Duration = Duration::from_secs(3600);
 /// A connection on which nothing moves for this long is given up.

@@ -74,10 +74,14 @@ impl Scene {
 
     /// Returns the dates of the requests that it read.
     fn turn(&mut self) -> Vec<Duration> {
+        self.take(Turn::Full)
+    }
+
+    fn take(&mut self, turn: Turn) -> Vec<Duration> {
         self.look();
         let (now, mut dates) = (self.origin.elapsed(), Vec::new());
         let note = |parsed: Parsed| dates.push(parsed.sent_after);
-        self.client.receive(now, &self.node, &mut self.quota, &mut [0; 1024], note).unwrap();
+        self.client.receive(now, turn, &self.node, &mut self.quota, &mut [0; 1024], note).unwrap();
         dates
     }
 
@@ -99,6 +103,25 @@ fn a_request_is_dated_before_its_first_byte_and_after_the_last_idle_turn() {
     let [first, second] = scene.turn()[..] else { panic!("both are whole") };
     assert!((before_idle_turn..=first_began).contains(&first));
     assert!((first_began..=second_began).contains(&second));
+}
+
+#[test]
+fn a_brief_turn_changes_no_requests_date() {
+    for ends in [false, true] {
+        let (mut scene, mut socket) = Scene::new();
+        let before_idle_turn = scene.origin.elapsed();
+        scene.turn();
+        let sent = scene.origin.elapsed();
+        socket.write_all(&request(WRITE, b"sale")).unwrap();
+        if ends {
+            socket.write_all(&request(DISC, &[])).unwrap();
+            socket.shutdown(Shutdown::Write).unwrap();
+        }
+        let mut dates = scene.take(Turn::Brief);
+        assert_eq!((dates.len(), scene.has_gone()), (usize::from(ends), false));
+        dates.extend([scene.take(Turn::Brief), scene.turn()].concat());
+        assert!(matches!(dates[..], [date] if (before_idle_turn..=sent).contains(&date)));
+    }
 }
 
 #[test]

@@ -91,6 +91,7 @@ fn authorise(operator: &Operator, query: &Query) -> Result<()> {
         | Query::Set(_)
         | Query::Accept(_)
         | Query::Settle(..)
+        | Query::WeighEvidence(..)
         | Query::Service(Ask::Move(_)) => ensure!(
             !operator.read_only,
             "operator {}'s key is read-only on this node; use one that was added without \
@@ -165,6 +166,7 @@ mod tests {
             (Query::Unfence(ShownClients::OutOfReach), [false, false]),
             (Query::Empty, [false, false]),
             (Query::Grow { size_bytes: 1 << 40 }, [false, false]),
+            (Query::Retire("b".into(), twinvol_mirror::RetireStep::Retire), [false, false]),
             (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),
         ] {

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io::{BufWriter, IoSlice, Write};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use socket2::Socket;
@@ -17,24 +18,60 @@ use crate::{Handle, Pending};
 const SURVEY_BYTES: u64 = 1 << 30;
 const READ_BYTES: usize = 1 << 20;
 
+/// How long a gentle export must have seen no write before it speeds up: at its start, and after one.
+const FIRST_LULL: Duration = Duration::from_millis(300);
+const LULL: Duration = Duration::from_secs(600);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Copy)]
-pub(super) struct Reads {
+struct Reads {
     bytes: usize,
     in_flight: usize,
 }
 
 impl Reads {
     /// Enough to keep a disk busy, and few enough to leave clients their share of it.
-    pub(super) const FAST: Reads = Reads { bytes: READ_BYTES, in_flight: 8 };
+    const FAST: Reads = Reads { bytes: READ_BYTES, in_flight: 8 };
     /// A sale may wait behind all of them, on the disk and in the event loop.
-    pub(super) const GENTLE: Reads = Reads { bytes: 128 << 10, in_flight: 3 };
+    const GENTLE: Reads = Reads { bytes: 128 << 10, in_flight: 3 };
+}
+
+/// How much of the disk an export takes.
+pub(super) enum Pace {
+    Fast,
+    /// Fast only while nobody writes, so that few sales ever meet its long reads.
+    Gentle {
+        tip: Option<u64>,
+        next_look: Instant,
+        fast_from: Instant,
+    },
+}
+
+impl Pace {
+    pub(super) fn gentle() -> Pace {
+        let now = Instant::now();
+        Pace::Gentle { tip: None, next_look: now, fast_from: now + FIRST_LULL }
+    }
+
+    /// `look` gives a number that changes with each write.
+    fn reads(&mut self, now: Instant, look: impl FnOnce() -> Result<u64>) -> Result<Reads> {
+        let Pace::Gentle { tip, next_look, fast_from } = self else { return Ok(Reads::FAST) };
+        if now >= *next_look {
+            if tip.replace(look()?).is_some_and(|old| Some(old) != *tip) {
+                *fast_from = now + LULL;
+            }
+            let pause = fast_from.saturating_duration_since(now) / 16;
+            *next_look = now + pause.max(BETWEEN_LOOKS);
+        }
+        Ok(if now >= *fast_from { Reads::FAST } else { Reads::GENTLE })
+    }
 }
 
 pub(super) fn send(
     handle: &Handle,
     copy: Option<CopyId>,
     since: Option<Since>,
-    reads: Reads,
+    pace: Pace,
     socket: &Socket,
 ) -> Result<()> {
     let report = handle.report()?;
@@ -64,7 +101,7 @@ pub(super) fn send(
         })
     };
     let mut sent = sized().and_then(|size_bytes| {
-        Transfer { handle, export, since, reads, size_bytes, output, in_flight: VecDeque::new() }
+        Transfer { handle, export, since, pace, size_bytes, output, in_flight: VecDeque::new() }
             .run(flaw)
     });
     let has_gone =
@@ -95,7 +132,7 @@ struct Transfer<'a> {
     handle: &'a Handle,
     export: Export,
     since: Option<Since>,
-    reads: Reads,
+    pace: Pace,
     size_bytes: u64,
     output: BufWriter<&'a Socket>,
     /// Zeros need no read.
@@ -114,8 +151,22 @@ impl Transfer<'_> {
             })?;
         }
         self.survey(|it, range, is_zero| {
-            for piece in split(range, if is_zero { usize::MAX } else { it.reads.bytes }) {
-                it.drain_to(it.reads.in_flight - 1)?;
+            let mut rest = range;
+            while rest.length > 0 {
+                let tip = || {
+                    Ok(it
+                        .handle
+                        .lineage(Default::default())?
+                        .tip
+                        .iter()
+                        .fold(0, |all, it| all ^ it.generation.random.wrapping_add(it.count)))
+                };
+                let reads = it.pace.reads(Instant::now(), tip)?;
+                let length =
+                    if is_zero { rest.length } else { rest.length.min(reads.bytes as u64) };
+                let piece = Range { length, ..rest };
+                rest = Range { offset: rest.offset + length, length: rest.length - length };
+                it.drain_to(reads.in_flight - 1)?;
                 match is_zero {
                     true => it.in_flight.push_back((piece, None)),
                     false => it.read(piece)?,
@@ -208,4 +259,24 @@ fn split(range: Range, bytes: usize) -> impl Iterator<Item = Range> {
     let end = range.offset + range.length;
     let piece = move |offset| Range { offset, length: (end - offset).min(bytes as u64) };
     (range.offset..end).step_by(bytes).map(piece)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gentle_export_is_fast_only_in_a_lull_and_one_write_ends_that_for_long() {
+        let (mut pace, began) = (Pace::gentle(), Instant::now());
+        let mut is_fast = |seconds, count: u64| {
+            let tip = || Ok(count);
+            let reads = pace.reads(began + Duration::from_secs(seconds), tip).unwrap();
+            reads.in_flight == Reads::FAST.in_flight
+        };
+        let seen = [(0, 1), (1, 1), (2, 2), (500, 2), (601, 3), (700, 3), (1300, 3)];
+        assert_eq!(
+            seen.map(|it| is_fast(it.0, it.1)),
+            [false, true, false, false, false, false, true]
+        );
+    }
 }

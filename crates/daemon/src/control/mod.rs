@@ -10,4 +10,5 @@ mod open;
 pub(crate) mod server;
 mod service;
 pub(crate) mod settings;
+mod tills;
 mod verify;

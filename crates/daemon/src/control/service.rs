@@ -7,8 +7,9 @@ use socket2::Socket;
 use twinvol_admin::control::{Query, Response, read_query, write_line};
 use twinvol_mirror::Asker;
 use twinvol_service::Ask;
-use twinvol_service::runner::Report;
+use twinvol_service::runner::{Report, Stage};
 
+use super::tills::Tills;
 use crate::handle::{Call, Handle};
 use crate::service::ServiceCall;
 
@@ -22,11 +23,18 @@ pub(super) fn ask(handle: &Handle, ask: Ask, asker: Asker) -> Result<()> {
 pub(super) fn follow_runner(handle: &Handle, first: Box<Report>, socket: &Socket) -> Result<()> {
     let tell =
         |report| handle.call(|brief| Call::Service(ServiceCall::Runner(report, brief))).wait();
-    let (mut input, mut report) = (BufReader::new(socket), first);
-    while write_line(&mut &*socket, &Response::Brief(tell(Some(report))?)).is_ok()
-        && let Ok(Query::Runner(next)) = read_query(&mut input)
-    {
+    let (mut input, mut report, mut tills) = (BufReader::new(socket), first, Tills::default());
+    loop {
+        let stage = report.stage;
+        if stage == Stage::Starting && !report.may_sell {
+            report.may_sell = tills.are_connected(&report);
+        }
+        let brief = tell(Some(report))?;
+        tills.note(stage, &brief);
+        let sent = write_line(&mut &*socket, &Response::Brief(brief));
+        let Ok(Ok(Query::Runner(next))) = sent.map(|()| read_query(&mut input)) else {
+            return tell(None).map(drop);
+        };
         report = next;
     }
-    tell(None).map(drop)
 }

@@ -3,6 +3,7 @@
 //! A turn waits for events, gives the node all that has arrived, polls it once, and carries out
 //! what it decided. A busier node has longer turns, and so larger batches, with no timer involved.
 //! Only the disk is looked at between a turn's steps too, since every write waits for its sync.
+//! Under load every other turn is a [brief one](crate::turn).
 
 mod calls;
 mod data_disk;
@@ -51,6 +52,7 @@ use super::opener::Opener;
 use super::ports::Ports;
 use super::resync_rate::ResyncRate;
 use super::scrub::ScrubSaver;
+use super::turn::{Turn, Turns};
 use super::waiter::Waiter;
 use super::{notices, token, trace};
 use crate::link::key_check::Written;
@@ -64,6 +66,8 @@ const STALE_LOOK: Duration = Duration::from_millis(1);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// So that it shares a turn with a heartbeat.
 const TIDY_SLACK: Duration = Duration::from_millis(120);
+
+const CANNOT_WAIT: &str = "cannot wait for events";
 
 /// The command that a signal gives.
 const STOP: CommandId = 0;
@@ -201,15 +205,18 @@ impl EventLoop {
     /// Returns how far the scrub has come.
     pub(super) fn run(mut self) -> Result<ScrubProgress> {
         trace::start(&self.node.identity().node)?;
-        let mut deadline = Duration::ZERO;
+        let (mut deadline, mut turns) = (Duration::ZERO, Turns::default());
         loop {
             let timeout = deadline.saturating_sub(self.now());
             self.waiter.note_load(self.node.writes_in_flight(), self.node.is_reading());
-            let gathered = self.waiter.wait(&mut self.poll, timeout).and_then(|()| self.gather());
-            let now = gathered.context("cannot wait for events")?;
-            let disk_due = self.carry_out(now);
+            self.waiter.wait(&mut self.poll, timeout).context(CANNOT_WAIT)?;
+            let began = self.now();
+            let turn = turns.begin(began, self.waiter.is_crowded());
+            let now = self.gather(began, turn).context(CANNOT_WAIT)?;
+            let disk_due = self.carry_out(now, turn);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
             trace::end_turn();
+            deadline = deadline.min(turns.end(turn, began, self.now()));
             let is_done = self.stop.is_stopped() && self.has_said_farewell();
             match self.stop.next(now, is_done)? {
                 Next::Turn(until) => deadline = deadline.min(until),
@@ -250,11 +257,10 @@ impl EventLoop {
 
     /// Gives the node all that has arrived. Returns the turn's time, which is from before the link
     /// was read, so that the node's timers never run ahead of what has been heard.
-    fn gather(&mut self) -> io::Result<Duration> {
+    fn gather(&mut self, start: Duration, turn: Turn) -> io::Result<Duration> {
         trace::begin_turn();
         self.note_readiness();
-        let start = self.now();
-        self.clients.receive(start, &self.node, self.poll.registry(), &mut self.scratch);
+        self.clients.receive(start, turn, &self.node, self.poll.registry(), &mut self.scratch);
         // The process may have been stopped since it looked, and what it has just read may be from
         // a client that gave up meanwhile. The node must not learn the time without learning that.
         let now = self.now();
@@ -285,7 +291,7 @@ impl EventLoop {
         if self.stop.is_running() {
             self.disk.keep_touched_files(&mut self.node);
         }
-        self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
+        self.link.receive(now, turn, &mut self.scratch, |event| self.node.handle(now, event));
         self.node.handle(now, Event::LinkRead { by: self.now() });
         self.look_at_link(now);
         self.tend_disk(now);
@@ -314,17 +320,23 @@ impl EventLoop {
 
     /// Polls the node, and starts all that it decides: messages, disk operations, a save and replies.
     /// Returns when the disk calls for another turn.
-    fn carry_out(&mut self, now: Duration) -> Duration {
+    fn carry_out(&mut self, now: Duration, turn: Turn) -> Duration {
         self.node.poll_messages(now, &mut self.effects);
         self.route_effects(now);
         // The peer has further to go with a write than our own disk has, so it gets it first.
         self.link.send();
+        // A brief turn has the replies, and its poll of the disk may have a slice of the sweep.
+        if turn == Turn::Brief {
+            self.clients.send(now, self.poll.registry());
+        }
         self.node.poll_disk(&mut self.effects);
         self.route_effects(now);
         self.disk.submit(now);
         self.node.poll_memo(&mut self.effects);
         self.route_effects(now);
-        self.clients.send(now, self.poll.registry());
+        if turn == Turn::Full {
+            self.clients.send(now, self.poll.registry());
+        }
         let due = self.tend_disk(now);
         self.link.send_bulk();
         due.min(self.tend_disk(now))

@@ -8,13 +8,14 @@
 //! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
 //! ```
 //!
-//! A frame of one lane is sent only while all more urgent lanes are empty, and resync is also the last
-//! to be handed on. So a message can overtake those of later lanes, and never one of its own or an
+//! A frame of one lane is sent only while all more urgent lanes are empty, and they are handed on in
+//! that order too. So a message can overtake those of later lanes, and never one of its own or an
 //! earlier lane.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use twinvol_mirror::{Lane, MAX_MESSAGE_BYTES};
 
 pub const MAX_FRAME_BYTES: usize = 64 << 10;
@@ -22,6 +23,10 @@ pub const MAX_FRAME_BYTES: usize = 64 << 10;
 const BULK_BYTES: usize = 200 << 10;
 const HEADER_BYTES: usize = 4;
 const MOST_FORESEEN_BYTES: usize = 2 << 20;
+/// Short writes lie one after another in allocations of this size. The event loop reads them in that order,
+/// and frees few allocations of the courier's.
+const SLAB_BYTES: usize = 64 << 10;
+const SHORT_WRITE_BYTES: Range<usize> = 1 << 10..SLAB_BYTES / 3;
 const LANES: usize = Lane::Bulk as usize + 1;
 const LAST: u8 = 0x80;
 const KEY_PROOF: [u8; HEADER_BYTES] = [0x12, 0, 0, 96];
@@ -177,10 +182,14 @@ pub struct Inbox {
     payload_left: usize,
     unfinished: [Vec<u8>; LANES],
     unfinished_proof: Vec<u8>,
+    slab: BytesMut,
+    /// The frame in `header` is a whole message, and goes there.
+    is_for_slab: bool,
     /// The last message that took several frames. The next is given as much room at once.
     long_message_bytes: usize,
     received: VecDeque<Received>,
-    /// These come after all of those.
+    /// These come after all of those, and the last after these.
+    writes: VecDeque<Received>,
     bulk: VecDeque<Received>,
 }
 
@@ -197,12 +206,20 @@ impl Inbox {
             }
             let (payload, rest) = input.split_at(self.payload_left.min(input.len()));
             input = rest;
+            self.payload_left -= payload.len();
+            if self.is_for_slab {
+                self.slab.extend_from_slice(payload);
+                if self.payload_left == 0 {
+                    (self.header_filled, self.is_for_slab) = (0, false);
+                    self.writes.push_back(Received::Message(self.slab.split().freeze()));
+                }
+                continue;
+            }
             let message = match self.header {
                 KEY_PROOF => &mut self.unfinished_proof,
                 [kind, ..] => &mut self.unfinished[usize::from(kind & !LAST)],
             };
             message.extend_from_slice(payload);
-            self.payload_left -= payload.len();
             if self.payload_left == 0 {
                 self.header_filled = 0;
                 if self.header == KEY_PROOF {
@@ -211,8 +228,11 @@ impl Inbox {
                     if message.len() > MAX_FRAME_BYTES {
                         self.long_message_bytes = message.len().min(MOST_FORESEEN_BYTES);
                     }
-                    let is_bulk = self.header[0] == LAST | Lane::Bulk as u8;
-                    let queue = if is_bulk { &mut self.bulk } else { &mut self.received };
+                    let queues: [_; LANES] = [&mut self.received, &mut self.writes, &mut self.bulk];
+                    let queue = queues
+                        .into_iter()
+                        .nth(usize::from(self.header[0] & !LAST))
+                        .expect("it has a lane");
                     queue.push_back(Received::Message(std::mem::take(message).into()));
                 }
             }
@@ -232,11 +252,16 @@ impl Inbox {
 
     /// Leaves the resync's messages.
     pub(super) fn pop_urgent(&mut self) -> Option<Received> {
+        self.pop_control().or_else(|| self.writes.pop_front())
+    }
+
+    /// Leaves the writes too.
+    pub(super) fn pop_control(&mut self) -> Option<Received> {
         self.received.pop_front()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.received.is_empty() && self.bulk.is_empty()
+        self.received.is_empty() && self.writes.is_empty() && self.bulk.is_empty()
     }
 
     /// Returns whether the frame is more than a signal.
@@ -266,7 +291,14 @@ impl Inbox {
             return Err(FrameError::MessageTooLong);
         }
         let begins_long_one = message.is_empty() && self.header[0] & LAST == 0;
-        message.reserve(length + if begins_long_one { self.long_message_bytes } else { 0 });
+        self.is_for_slab = message.is_empty()
+            && self.header[0] == LAST | Lane::Writes as u8
+            && SHORT_WRITE_BYTES.contains(&length);
+        if !self.is_for_slab {
+            message.reserve(length + if begins_long_one { self.long_message_bytes } else { 0 });
+        } else if self.slab.capacity() < length {
+            self.slab.reserve(SLAB_BYTES);
+        }
         self.payload_left = length;
         Ok(true)
     }
@@ -314,6 +346,22 @@ mod tests {
         wire.chunks(7).for_each(|piece| inbox.feed(piece).unwrap());
         assert_eq!(inbox.pop(), Some(Received::KeyProof(vec![2; KEY_PROOF_BYTES].into())));
         assert_eq!(inbox.pop(), Some(Received::Message(write)));
+    }
+
+    #[test]
+    fn writes_of_any_length_keep_their_order_and_their_bytes() {
+        let lengths = [4124, 20, 16_412, MAX_FRAME_BYTES + 4124, 1024, 30_000, 8220];
+        let write = |(byte, length)| Bytes::from(vec![byte; length]);
+        let writes = Vec::from_iter((0..50).zip(lengths.into_iter().cycle()).map(write));
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        writes.iter().for_each(|write| outbox.push(Lane::Writes, vec![write.clone()]));
+        outbox.take(&mut wire, usize::MAX);
+        for cut in [1, 4096, wire.len()] {
+            let mut inbox = Inbox::default();
+            wire.chunks(cut).for_each(|piece| inbox.feed(piece).unwrap());
+            let expected = writes.iter().cloned().map(Received::Message);
+            assert!(std::iter::from_fn(|| inbox.pop()).eq(expected));
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::courier::{Courier, Loan, Traffic};
 use super::frame::{Inbox, MAX_FRAME_BYTES, Outbox, Received, Signal};
 use super::key_proof;
 use super::paths::Paths;
+use crate::turn::Turn;
 
 /// The peer can start on each write as soon as it is out, so they are small.
 pub(super) const WRITE_BYTES: usize = 64 << 10;
@@ -167,12 +168,13 @@ impl Live {
     pub(super) fn receive(
         &mut self,
         now: Duration,
+        turn: Turn,
         trusted: &[PublicKey],
         scratch: &mut [u8],
         deliver: &mut impl FnMut(Event),
     ) -> io::Result<()> {
         let is_stale = now > std::mem::replace(&mut self.last_read, now) + STALE_READINESS;
-        if self.read(is_stale, scratch) {
+        if self.read(turn, is_stale, scratch) {
             self.last_heard = now;
             deliver(Event::Heard(self.id));
         }
@@ -192,9 +194,9 @@ impl Live {
     }
 
     /// Returns whether anything has arrived.
-    fn read(&mut self, is_stale: bool, scratch: &mut [u8]) -> bool {
+    fn read(&mut self, turn: Turn, is_stale: bool, scratch: &mut [u8]) -> bool {
         if let (Some(loan), Some(only)) = (&self.loan, &mut self.connections[0])
-            && let Some(has_heard) = loan.collect(only, STALE_READINESS)
+            && let Some(has_heard) = loan.collect(only, turn, STALE_READINESS)
         {
             return has_heard;
         }

@@ -13,6 +13,8 @@ struct End {
     poll: Poll,
     link: Link,
     now: Duration,
+    /// The kind of each.
+    turn: Turn,
     up: Option<LinkId>,
     links_made: u32,
     messages: Vec<Bytes>,
@@ -49,7 +51,15 @@ impl End {
         for (place, listener) in listeners.into_iter().enumerate() {
             link.listen(place, listener, poll.registry()).unwrap();
         }
-        End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
+        End {
+            poll,
+            link,
+            now: Duration::ZERO,
+            turn: Turn::Full,
+            up: None,
+            links_made: 0,
+            messages: Vec::new(),
+        }
     }
 
     fn reload(&mut self, key: &SecretKey, trusted: &[&SecretKey]) -> mpsc::Receiver<()> {
@@ -79,7 +89,7 @@ impl End {
         let _interrupted = self.poll.poll(&mut events, Some(Duration::from_millis(1)));
         events.iter().for_each(|event| self.link.note_readiness(event));
         self.now += Duration::from_millis(5);
-        self.link.receive(self.now, &mut scratch, |event| match event {
+        self.link.receive(self.now, self.turn, &mut scratch, |event| match event {
             Event::Message { bytes, .. } => self.messages.push(bytes),
             Event::LinkDown(_) => self.up = None,
             _ => {}
@@ -341,8 +351,9 @@ fn a_connection_that_backs_off_on_a_working_path_counts_as_heard_once_and_a_paus
         for millis in (0..2000).step_by(5) {
             std::thread::sleep(Duration::from_millis(1));
             let now = a.now + Duration::from_millis(millis);
-            a.link
-                .receive(now, &mut [0; 64], |it| heard += u8::from(matches!(it, Event::Heard(_))));
+            a.link.receive(now, Turn::Full, &mut [0; 64], |it| {
+                heard += u8::from(matches!(it, Event::Heard(_)))
+            });
         }
         assert_eq!(heard, u8::from(is_deaf));
     }
@@ -382,6 +393,26 @@ fn each_lane_keeps_its_order_however_often_the_courier_takes_and_returns_the_con
         messages.sort_by_key(|message| message[0]);
     }
     assert!(a.messages == sent && b.messages == sent);
+}
+
+#[test]
+fn brief_turns_lose_no_message_and_keep_each_lanes_order() {
+    let [key_a, key_b] = keys();
+    let (mut a, mut b) = linked(&key_a, &key_b);
+    b.messages.clear();
+    let (lanes, mut sent) = ([Lane::Writes, Lane::Control, Lane::Bulk], Vec::new());
+    for index in 0..600_usize {
+        let (lane, length) = (lanes[index % 3], [1, 500, 9000, 20][index % 4]);
+        sent.push(Bytes::from([&[lane as u8][..], &index.to_le_bytes().repeat(length)].concat()));
+        a.link.queue(1, lane, vec![sent[index].clone()]);
+        a.turn();
+        b.lend();
+        b.turn = if index % 5 == 4 { Turn::Full } else { Turn::Brief };
+        b.turn();
+    }
+    run_until([&mut a, &mut b], |[_, b]| b.messages.len() == sent.len());
+    [&mut sent, &mut b.messages].into_iter().for_each(|all| all.sort_by_key(|it| it[0]));
+    assert!(b.messages == sent);
 }
 
 #[test]

@@ -41,9 +41,11 @@ impl Directory {
             text => text.with_context(failed)?,
         };
         // The whole error would quote the line, which may have the secret.
-        toml_edit::de::from_str(&text)
-            .map_err(|it| anyhow!("{}", it.message()))
-            .with_context(failed)
+        let explain = |error: toml_edit::de::Error| {
+            let before = error.span().and_then(|it| text.get(..it.start)).unwrap_or_default();
+            anyhow!("line {}: {}", before.split('\n').count(), error.message())
+        };
+        toml_edit::de::from_str(&text).map_err(explain).with_context(failed)
     }
 
     /// `None` removes it.

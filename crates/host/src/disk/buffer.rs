@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use twinvol_store::BLOCK_BYTES;
+use twinvol_store::{BLOCK_BYTES, HASH_BYTES, hashes};
 
 /// Shelf `n` holds buffers of `BLOCK_BYTES << n`, up to 4 MiB. Larger ones are rare.
 const SHELVES: usize = 11;
@@ -31,7 +31,8 @@ impl Pool {
         let index = blocks.next_power_of_two().ilog2() as usize;
         let blocks = if index < SHELVES { 1 << index } else { blocks };
         let reused = self.lock().take(index);
-        let memory = reused.unwrap_or_else(|| vec![0; (blocks + 1) * BLOCK_BYTES]);
+        let memory =
+            reused.unwrap_or_else(|| vec![0; blocks * (BLOCK_BYTES + HASH_BYTES) + BLOCK_BYTES]);
         let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         Buffer { memory, start, length, index, pool: self.clone() }
     }
@@ -69,6 +70,16 @@ pub(super) struct Buffer {
     length: usize,
     index: usize,
     pool: Pool,
+}
+
+impl Buffer {
+    pub(super) fn append_hashes(&mut self) {
+        let (blocks, room) = self.memory[self.start..].split_at_mut(self.length);
+        for (place, hash) in room.as_chunks_mut().0.iter_mut().zip(hashes(blocks)) {
+            *place = hash;
+            self.length += HASH_BYTES;
+        }
+    }
 }
 
 impl AsRef<[u8]> for Buffer {

@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes};
 use rustix::fs::FallocateFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 use twinvol_store::disk::{DiskError, File, Op, Outcome};
-use twinvol_store::{BLOCK_BYTES, zeros};
+use twinvol_store::{BLOCK_BYTES, hashes, zeros};
 
 use super::buffer::{Buffer, Pool};
 
@@ -25,6 +25,8 @@ pub(super) struct Job {
     action: Action,
     /// What is to be written, until the thread that makes the call has copied it to the buffer.
     parts: Vec<Bytes>,
+    /// If its outcome is to have the blocks' hashes. A write's are taken before that copy, and kept here.
+    hashes: Option<Vec<u8>>,
     /// Bytes transferred so far.
     done: usize,
     next_pause: Duration,
@@ -86,7 +88,13 @@ impl Job {
                 (file, Action::Allocate { mode, offset, bytes })
             }
         };
-        Job { file, log_writer: 0, action, parts: uncopied, done: 0, next_pause: FIRST_PAUSE }
+        let (parts, next_pause) = (uncopied, FIRST_PAUSE);
+        Job { file, log_writer: 0, action, parts, hashes: None, done: 0, next_pause }
+    }
+
+    /// For a running store, whose own thread has too much to do.
+    pub(super) fn with_hashes(op: Op, pool: &Pool) -> Job {
+        Job { hashes: op.wants_hashes().then(Vec::new), ..Job::new(op, pool) }
     }
 
     pub(super) fn kind(&self) -> Kind {
@@ -139,7 +147,10 @@ impl Job {
             }
             Action::Write { offset, buffer, flags } => {
                 let mut unfilled = buffer.as_mut();
-                self.parts.drain(..).for_each(|part| unfilled.put_slice(&part));
+                for part in self.parts.drain(..) {
+                    self.hashes.iter_mut().for_each(|all| all.extend(hashes(&part).flatten()));
+                    unfilled.put_slice(&part);
+                }
                 let from = &buffer.as_mut()[done..];
                 Call::Write { offset: *offset + done as u64, from, flags: *flags }
             }
@@ -176,13 +187,16 @@ impl Job {
             }
             Action::Read { mut buffer, .. } => {
                 buffer.as_mut()[reached..].fill(0);
+                if self.hashes.is_some() {
+                    buffer.append_hashes();
+                }
                 Progress::Finished(Ok(Bytes::from_owner(buffer)))
             }
             // A file system takes less than a block only when it has run out of room.
             Action::Write { buffer, .. } if reached < buffer.as_ref().len() => {
                 Progress::Finished(Err(DiskError::NoSpace))
             }
-            _ => Progress::Finished(Ok(Bytes::new())),
+            _ => Progress::Finished(Ok(self.hashes.unwrap_or_default().into())),
         }
     }
 

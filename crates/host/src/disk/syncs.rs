@@ -29,7 +29,7 @@ impl Syncs {
             }
             _ => None,
         };
-        let mut job = Job::new(op, pool);
+        let mut job = Job::with_hashes(op, pool);
         job.log_writer = log.map_or(0, |it| self.0[it].take(id));
         job
     }

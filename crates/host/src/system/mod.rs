@@ -11,6 +11,8 @@ pub mod priority;
 pub mod process;
 pub mod queue;
 pub mod service;
+pub mod tcp_table;
+pub mod unforked;
 pub mod vigil;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

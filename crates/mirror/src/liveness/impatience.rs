@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use super::carriage::Carriage;
-use super::long_waits::{LongWaits, Wait};
+use super::long_waits::{LongWaits, NOTICED, Wait};
 use super::pace::Pace;
 use super::patience::{FAIR_BYTES_PER_SECOND, head_start, rounds};
 use super::periods::Periods;
@@ -27,6 +27,9 @@ const ROUND_TRIPS: u32 = 4;
 /// counts this many times more.
 const WITHIN_SITE: Duration = Duration::from_millis(1);
 const DISTANT_ROUND_TRIPS: u32 = 12;
+/// What a try leaves in a narrow link's queue passes for distance in the next. So from one try to the next,
+/// the round trip counts as at most this many times as long.
+const TRIP_GROWS_BY: u32 = 4;
 /// What has lately happened to this node may happen to its peer. So that may be this many times as
 /// late as a commit or a turn has been here,
 const PEERS_HICCUP: u32 = 5;
@@ -59,6 +62,8 @@ pub(crate) struct Impatience {
     turns: Hiccups,
     /// Until then its own hiccups come of the backlog with which it left.
     catches_up_until: Duration,
+    /// The most that the round trip counts as, until the link has its whole patience back.
+    longest_trip: Option<Duration>,
     usual: Usual,
     pace: Pace,
     relapses: Relapses,
@@ -88,6 +93,7 @@ struct Limits {
     fair_delay: Duration,
     /// See [`Wait`].
     sound: Duration,
+    trip: Duration,
     distance: Duration,
 }
 
@@ -120,6 +126,8 @@ pub(crate) struct Turn {
     pub(crate) is_mirroring: bool,
     /// The peer's clients may write again at any moment. Long waits then do not add up.
     pub(crate) could_diverge: bool,
+    /// If so, the round trip from end to end, which the kernel may not know. Otherwise zero.
+    pub(crate) echoed_round_trip: Duration,
     /// The node has filled the link itself, to measure it, and asks no more of it than that trial does.
     pub(crate) rate_on_trial: Option<f64>,
 }
@@ -181,7 +189,8 @@ impl Impatience {
         // While a write waits it looks more often than this, unless it stands still itself.
         let longest = turn.between_pings + periods.ping();
         let overslept = elapsed.saturating_sub(longest) * u32::from(self.was_waiting);
-        self.set_limits(turn, periods, overslept, carriage.round_trip());
+        let trip = carriage.round_trip().max(turn.echoed_round_trip);
+        self.set_limits(turn, periods, overslept, trip);
         self.pace.note(now, turn.writes.bytes, turn.is_mirroring);
         self.settle(turn, periods, elapsed - overslept, carriage);
         self.long_waits.give_back(elapsed, turn.is_mirroring, turn.has_link);
@@ -213,9 +222,11 @@ impl Impatience {
         let for_kernel = (late_turn * KERNELS_HICCUP).min(periods.for_peer());
         let for_peer = (late_turn.max(late_commit) * PEERS_HICCUP)
             .max(self.usual.delay_after(turn) * SLOW_PEERS_HICCUP);
-        let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
         let ([link, peer], leniency) =
             (self.long_waits.patience(periods), self.relapses.leniency());
+        self.longest_trip.take_if(|_| link >= periods.for_link());
+        let trip = self.longest_trip.map_or(trip, |it| it.min(trip));
+        let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
         let usual_commit = self.usual.commit.unwrap_or(turn.commit_time);
         self.limits = Limits {
             link: link.max(for_kernel) + distance,
@@ -226,6 +237,7 @@ impl Impatience {
             sound: (late_turn * PEERS_HICCUP)
                 .max(late_commit * KERNELS_HICCUP)
                 .max(usual_commit * SLOW_PEERS_HICCUP),
+            trip,
             distance,
         };
     }
@@ -289,12 +301,17 @@ impl Impatience {
         );
         if turn.could_diverge {
             self.long_waits.forgive();
+            // A longer route passes for a full link until its echo is back. The short settings take that risk.
+            if periods.for_link() > Periods::SHORT_FOR_LINK {
+                debts.link_in_all = debts.link_in_all.min(self.limits.link / 2);
+            }
         }
         self.long_waits.note(&Wait {
             debt: debts.peer,
             for_link: debts.link.max(debts.link_in_all),
             silence: now.saturating_sub(turn.last_heard.min(carriage.arrived_at())),
-            is_lossy: carriage.is_lossy(now),
+            is_strained: carriage.is_lossy(now) || carriage.is_full(),
+            took: writes.took,
             ended: unpaid - debts.peer,
             sound: self.limits.sound,
             allowance: self.limits.distance + head_start_before,
@@ -316,10 +333,12 @@ impl Impatience {
         let rests_long = if cause == Hindrance::SlowPeer || self.has_waited_too_often() {
             self.long_waits.leave_peer(peer.max(peer_in_all))
         } else {
-            self.long_waits.leave_link(peer.max(link_in_all));
-            false
+            // Tries through cuts get short by themselves, unless the distance keeps them long.
+            let stays_long = cause != Hindrance::Cut || self.limits.distance > NOTICED;
+            self.long_waits.leave_link(peer.max(link_in_all)) && peer > NOTICED && stays_long
         };
         self.relapses.add(now, cause, rests_long);
+        self.longest_trip = Some((self.limits.trip * TRIP_GROWS_BY).max(WITHIN_SITE));
         self.catches_up_until = now + self.debts.peer;
         self.start_afresh();
     }

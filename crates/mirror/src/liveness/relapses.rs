@@ -10,7 +10,7 @@ use crate::api::Hindrance;
 
 /// From one try to the next, at most. Mirroring is back within two seconds of a fault's end.
 const REST: Duration = Duration::from_millis(1400);
-/// A try beside a slow peer is a long wait itself. So once those have used up the patience, the node rests
+/// A try beside a slow peer, or through a long queue, is a long wait itself. So once those have used up the patience, the node rests
 /// for this long, unless its clients pause for a usual rest.
 const LONG_REST: Duration = Duration::from_secs(10);
 const FREE_TRIES: u32 = 2;

@@ -133,7 +133,8 @@ impl Early {
         if self.unsaved.is_empty() {
             return;
         }
-        let (mut bytes, saved) = (std::mem::take(&mut self.unsaved), store.contents().note(EARLY));
+        let (mut bytes, saved) = (self.unsaved.clone(), store.contents().note(EARLY));
+        self.unsaved.clear();
         if self.len() > 0 && saved.len() < MOST_BYTES {
             return store.log_lazily(Record::Append { key: EARLY, bytes: bytes.into() });
         }

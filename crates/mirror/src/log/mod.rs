@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `state` | The open batch, and how a turn closes it |
 //! | `progress`, `trails`, `receipts` | What each write adds to its commit: its number, its digest, and the peer's id for it |
+//! | `doubt_index` | The progress's writes in doubt, by block |
 //! | `early` | The replica's last writes, which their source may yet drop |
 //! | `answers` | Which commits and saves a write waits for. The rules are in `durability` |
 //! | `naming`, `voucher` | What keeps a start from dropping a commit that has been spoken of |
@@ -15,6 +16,7 @@
 //! A turn ends with these, in this order: [`Log::close_notes`], [`Log::poll`] and [`Log::next_save`].
 
 mod answers;
+mod doubt_index;
 mod early;
 mod naming;
 mod progress;
@@ -24,6 +26,7 @@ mod state;
 mod trails;
 mod voucher;
 
+pub(crate) use self::doubt_index::DoubtIndex;
 pub(crate) use self::early::Early;
 #[cfg(test)]
 pub(crate) use self::progress::Mirrored;

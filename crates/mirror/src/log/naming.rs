@@ -9,11 +9,10 @@ use std::collections::VecDeque;
 
 use twinvol_store::{Store, Ticket};
 
-use super::state::Log;
 use crate::api::SaveId;
 
 #[derive(Clone, Copy)]
-enum Namer {
+pub(super) enum Namer {
     Memo,
     Superblocks,
 }
@@ -38,7 +37,7 @@ impl Naming {
     }
 
     /// Somebody waits for a commit that is written, and what `by` has under way will not name it.
-    fn is_due(&self, store: &Store, by: Namer) -> bool {
+    pub(super) fn is_due(&self, store: &Store, by: Namer) -> bool {
         let under_way = match by {
             Namer::Memo => self.saves.back().map(|it| it.1).unwrap_or_default(),
             Namer::Superblocks => store.to_settle(),
@@ -58,32 +57,5 @@ impl Naming {
         while let Some((_, commit)) = self.saves.pop_front_if(|it| it.0 <= save) {
             self.by_memo = commit;
         }
-    }
-}
-
-impl Log {
-    /// Who must now name a commit that [`Self::is_durable`] has been asked about.
-    fn due_namer(&self) -> Option<Namer> {
-        let by = match (self.committed_note(), self.pending_note()) {
-            _ if self.memo_is_slow() => Namer::Superblocks,
-            (Some(_), _) => Namer::Memo,
-            // The first save follows that note by itself.
-            (None, Some(_)) => return None,
-            (None, None) => Namer::Superblocks,
-        };
-        self.naming.is_due(&self.store, by).then_some(by)
-    }
-
-    pub(super) fn have_commits_named(&mut self) {
-        match self.due_namer() {
-            Some(Namer::Memo) => _ = self.ask_for_save(),
-            Some(Namer::Superblocks) => self.store.settle(),
-            None => {}
-        }
-    }
-
-    /// Somebody has asked since the last turn.
-    pub(crate) fn has_commits_to_name(&self) -> bool {
-        self.due_namer().is_some()
     }
 }

@@ -1,6 +1,7 @@
 //! The open batch. Whatever is changed between two calls of [`Log::poll`] is one commit: a crash leaves all
 //! of it or none.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,8 +10,9 @@ use twinvol_memo::{Digest, Key};
 use twinvol_store::disk::{Disk, Op, OpId, Outcome};
 use twinvol_store::{OpenError, Record, Recovered, Store, Ticket};
 
+use super::doubt_index::DoubtIndex;
 use super::early::Early;
-use super::naming::Naming;
+use super::naming::{Namer, Naming};
 use super::progress::{Progress, Step};
 use super::receipts::{Receipt, Receipts};
 use super::trails::{Trail, Trails};
@@ -24,6 +26,8 @@ const MAX_STEP_BYTES: usize = 16 << 10;
 pub(crate) struct Log {
     pub(super) store: Store,
     progress: Progress,
+    /// No step changes the writes in doubt.
+    doubt_index: OnceCell<DoubtIndex>,
     /// Steps that the store has yet to be given, unless the whole progress is due.
     steps: Option<Vec<u8>>,
     step_bytes: usize,
@@ -70,6 +74,7 @@ impl Log {
         Ok(Log {
             store: recovered.start(disk, config.store.clone())?,
             progress,
+            doubt_index: OnceCell::new(),
             steps: Some(Vec::new()),
             step_bytes: 0,
             trails,
@@ -132,7 +137,12 @@ impl Log {
 
     /// [`Self::save_progress`] must follow in the same turn.
     pub(crate) fn progress_mut(&mut self) -> &mut Progress {
+        self.doubt_index.take();
         &mut self.progress
+    }
+
+    pub(crate) fn doubt_index(&self) -> &DoubtIndex {
+        self.doubt_index.get_or_init(|| DoubtIndex::of(&self.progress.doubt))
     }
 
     /// After any change to the progress that is not a step.
@@ -248,5 +258,32 @@ impl Log {
         self.store.is_at_rest()
             && self.durability().memo_is_at_rest()
             && self.steps.as_ref().is_some_and(Vec::is_empty)
+    }
+}
+
+impl Log {
+    /// Who must now name a commit that [`Self::is_durable`] has been asked about.
+    fn due_namer(&self) -> Option<Namer> {
+        let by = match (self.committed_note(), self.pending_note()) {
+            _ if self.memo_is_slow() => Namer::Superblocks,
+            (Some(_), _) => Namer::Memo,
+            // The first save follows that note by itself.
+            (None, Some(_)) => return None,
+            (None, None) => Namer::Superblocks,
+        };
+        self.naming.is_due(&self.store, by).then_some(by)
+    }
+
+    pub(super) fn have_commits_named(&mut self) {
+        match self.due_namer() {
+            Some(Namer::Memo) => _ = self.ask_for_save(),
+            Some(Namer::Superblocks) => self.store.settle(),
+            None => {}
+        }
+    }
+
+    /// Somebody has asked since the last turn.
+    pub(crate) fn has_commits_to_name(&self) -> bool {
+        self.due_namer().is_some()
     }
 }

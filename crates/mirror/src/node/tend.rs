@@ -7,10 +7,8 @@
 use std::time::Duration;
 
 use super::state::{Node, Phase};
-use crate::api::Event;
 use crate::parts::Parts;
 use crate::session::SessionChore;
-use crate::wire::{Message, Ordered};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Chore {
@@ -53,6 +51,7 @@ pub(super) const BEFORE_FEED: &[Chore] = &[
     Chore::Session(SessionChore::FetchCopies),
     Chore::Session(SessionChore::Recording),
     Chore::Session(SessionChore::Growth),
+    Chore::Session(SessionChore::Retiring),
     Chore::Session(SessionChore::Surroundings),
     Chore::Session(SessionChore::Verify),
 ];
@@ -69,49 +68,6 @@ pub(super) const LAST: &[Chore] = &[
     Chore::Spares,
     Chore::Upkeep,
 ];
-
-#[derive(Default)]
-pub(super) struct Tending {
-    /// Something other than the path's has come since the last turn.
-    has_news: bool,
-    checks_skipped: bool,
-    /// The hold's revision, if nothing was left to do for an opening or a holder as of that.
-    pub(super) hold_rests_at: Option<u64>,
-}
-
-impl Tending {
-    pub(super) fn note_event(&mut self, event: &Event) {
-        self.has_news |= !matches!(
-            event,
-            Event::Request { .. }
-                | Event::ClientSeen { .. }
-                | Event::Unread { .. }
-                | Event::Disk { .. }
-                | Event::MemoWritten(_)
-                | Event::MemoSaved(_)
-                | Event::LinkRead { .. }
-                | Event::Delivery(_)
-                | Event::Heard(_)
-                | Event::Message { .. }
-        );
-    }
-
-    pub(super) fn note_message(&mut self, message: &Message) {
-        self.has_news |= !matches!(
-            message,
-            Message::Ordered(Ordered::Write { .. } | Ordered::EarlyWrite { .. })
-                | Message::Feed(_)
-                | Message::Client(_)
-                | Message::Lease(_)
-                | Message::Heartbeat
-                | Message::Ping(_)
-        );
-    }
-
-    pub(super) fn end_turn(&mut self) {
-        self.has_news = false;
-    }
-}
 
 impl Node {
     /// For the simulator. From now on each chore that would be skipped is run, and panics if it had work.

@@ -1,45 +1,106 @@
-//! How long a write may take beside a resync, before it counts as *late*.
+//! How long a write may take beside a resync before it is *late*, and how many may be late.
+//!
+//! Both are learnt from writes that had next to no resync beside them, so that a resync answers only for the
+//! delay that it adds. journal/lulls.md has the figures.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// From the start of its mirroring until both disks have it. The memo and the sockets come on top, and a
 /// client should see no more than 5 ms.
 const GOAL: Duration = Duration::from_millis(3);
-/// The usual is estimated by nudging it up by this part, and down by a 19th of that.
-const NUDGE: u32 = 8;
-const ONE_IN: u32 = 20;
-/// The median is nudged by this part either way.
-const MEDIANS_NUDGE: u32 = 16;
+/// Shares of an epoch's writes count in these parts.
+pub(super) const ALL: i32 = 1 << 16;
+/// The tail of the writes. So many may be late that otherwise would not.
+const TAIL: i32 = ALL / 100;
+/// The share that is late anyway is a mean of about so many epochs.
+const SHARES: i32 = 128;
+
+/// The writes that ended in one epoch.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Tally {
+    pub(super) slowest: Option<Duration>,
+    writes: u32,
+    /// One that took twice the bound counts twice.
+    late: u32,
+    in_tail: u32,
+}
+
+impl Tally {
+    pub(super) fn add(&mut self, latency: Duration, bound: &Bound) {
+        self.slowest = self.slowest.max(Some(latency));
+        self.writes = self.writes.saturating_add(1);
+        let lateness = u32::from(latency > bound.get()) + u32::from(latency > 2 * bound.get());
+        self.late = self.late.saturating_add(lateness);
+        self.in_tail = self.in_tail.saturating_add((latency > bound.tail).into());
+    }
+
+    pub(super) fn late_share(&self) -> i32 {
+        self.share(self.late)
+    }
+
+    fn share(&self, count: u32) -> i32 {
+        let share = i64::from(ALL) * i64::from(count) / i64::from(self.writes.max(1));
+        i32::try_from(share).expect("no write counts more than twice")
+    }
+}
+
+/// The slowest write of each of the last few epochs.
+#[derive(Default)]
+struct Slowest(VecDeque<Duration>);
+
+impl Slowest {
+    const KEPT: usize = 16;
+
+    /// Returns the *usual*: what a quarter of them exceed. A stall does not move that, however long it is.
+    fn add(&mut self, slowest: Duration) -> Duration {
+        self.0.truncate(Slowest::KEPT - 1);
+        self.0.push_front(slowest);
+        let mut sorted = Vec::from(self.0.clone());
+        *sorted.select_nth_unstable((self.0.len() - 1) * 3 / 4).1
+    }
+}
 
 /// It outlives a link. Where the disks or the link miss the goal by themselves, a resync may add a quarter.
 #[derive(Default)]
 pub(crate) struct Bound {
-    /// What the slowest write exceeds in one epoch of [`ONE_IN`], with next to no resync.
-    usual: Option<Duration>,
-    /// What it exceeds in every other epoch, whatever the resync does.
-    median: Option<Duration>,
+    learnt: Duration,
+    in_lulls: Slowest,
+    /// Some delay outlasts a lull, such as a backlog or a disk's full cache. The bound would follow that without
+    /// end, so it stays within one and a half times the usual of the times when the resync could go no slower.
+    at_least_pace: Slowest,
+    ceiling: Option<Duration>,
+    /// Where the tail begins: the 99th percentile of the lulls' writes. Stalls raise it only so far.
+    tail: Duration,
+    late_anyway: i32,
+    shares: i32,
 }
 
 impl Bound {
-    /// Takes an epoch's slowest write. `is_undisturbed`: there was next to no resync.
-    pub(super) fn learn(&mut self, slowest: Duration, is_undisturbed: bool) {
-        if is_undisturbed {
-            let usual = self.usual.get_or_insert(slowest);
-            match slowest > *usual {
-                true => *usual += (*usual / NUDGE).max((slowest - *usual).min(GOAL) / NUDGE),
-                false => *usual -= *usual / (NUDGE * (ONE_IN - 1)),
-            }
+    /// Takes the writes of a lull. `is_least_pace`: there was no more resync before it either.
+    pub(super) fn learn(&mut self, tally: Tally, is_least_pace: bool) {
+        let Some(slowest) = tally.slowest else { return };
+        if !self.in_lulls.0.is_empty() {
+            self.shares = SHARES.min(self.shares + 1);
+            self.late_anyway += (tally.late_share() - self.late_anyway) / self.shares;
         }
-        let median = self.median.get_or_insert(slowest);
-        match slowest > *median {
-            true => *median += (*median).max(GOAL) / MEDIANS_NUDGE,
-            false => *median -= *median / MEDIANS_NUDGE,
+        if is_least_pace || self.ceiling.is_none() {
+            self.ceiling = Some(self.at_least_pace.add(slowest) * 3 / 2);
         }
-        // A stall raises the usual. The resync would then keep the writes that slow, and never learn better.
-        self.usual = self.usual.min(Some(*median * 4 / 3));
+        let usual = self.in_lulls.add(slowest).min(self.ceiling.unwrap_or_default());
+        // It comes to rest where as many writes push it up as down.
+        let push = (2 * ALL + tally.share(tally.in_tail) - TAIL).unsigned_abs();
+        self.tail = (self.tail * push / (2 * ALL).unsigned_abs()).min(4 * GOAL).max(usual);
+        self.learnt = usual + self.tail / 4;
     }
 
     pub(super) fn get(&self) -> Duration {
-        GOAL.max(self.usual.unwrap_or_default() * 5 / 4)
+        GOAL.max(self.learnt)
+    }
+
+    /// The share of writes that may be late: half as many again as are late anyway. More than a quarter of
+    /// those means that the bound has yet to catch up, or is at its ceiling.
+    pub(super) fn allowance(&self) -> i32 {
+        TAIL + self.late_anyway.min(ALL / 4) * 3 / 2
     }
 }

@@ -14,53 +14,16 @@
 //! Between its message and the answer, a node is *changing*: it sends nothing that only a leader, or only a
 //! follower, may. Its writes and commands wait. A peer of an earlier release is never asked.
 
-use std::time::Duration;
-
+use super::lead_state::Stage;
 use super::state::Session;
 use crate::api::{Lane, LinkLoss, Notice};
+use crate::feed::Outbound;
 use crate::parts::Parts;
 use crate::verdict::Verdict;
 use crate::wire::{FeedMessage, Ordered, require};
 
 /// Writes that never pause are held back for the change, once they are so many times as many as it takes.
 const MOST_PUT_OFF: u64 = 4;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Stage {
-    #[default]
-    Steady,
-    /// On the follower: new writes wait until those that are under way have ended.
-    Draining,
-    Asking,
-    /// On the leader, until its turn has finished with the writes.
-    Asked,
-    /// On the former leader.
-    Yielded,
-}
-
-#[derive(Default)]
-pub(super) struct Lead {
-    stage: Stage,
-    /// On a level follower: when its clients began to write with none of the leader's between, and how often.
-    streak: Option<(Duration, u64)>,
-    has_changed: bool,
-}
-
-impl Lead {
-    /// A level feed has brought a write.
-    pub(super) fn followed(&mut self, now: Duration, is_ours: bool) {
-        let (since, writes) = self.streak.unwrap_or((now, 0));
-        self.streak = is_ours.then_some((since, writes + 1));
-    }
-
-    pub(super) fn holds_writes(&self) -> bool {
-        self.stage == Stage::Draining || self.is_changing()
-    }
-
-    pub(super) fn is_changing(&self) -> bool {
-        matches!(self.stage, Stage::Asking | Stage::Yielded)
-    }
-}
 
 impl Session {
     pub(crate) fn is_changing_lead(&self) -> bool {
@@ -149,7 +112,7 @@ impl Session {
             parts.writes.follow_from(feed.applied());
             (self.met.verdict, self.has_retried) = (Verdict::Follow(rule), Some(true));
         } else if let Some(feed) = self.inbound.take() {
-            self.outbound = Some(feed.turned());
+            self.outbound = Some(Outbound::turned_from(feed));
             parts.writes.lead(is_first);
             self.met.verdict = Verdict::Lead(rule);
         }

@@ -37,7 +37,9 @@ impl Versions {
         }
         if let Some((version, blocks)) = self.log.store_mut().settle_deposits() {
             assert_ne!(version, self.volume(), "rule 1: fetching never touches the volume");
-            blocks.ranges().for_each(|run| self.touch(version, run, true));
+            if self.is_anything_touched() {
+                blocks.ranges().for_each(|run| self.touch(version, run, true));
+            }
             let holds_room = self.space.frozen.get_mut(&version).into_iter().flatten();
             holds_room.for_each(|it| it.union_with(&blocks));
         }

@@ -7,8 +7,8 @@ use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::VersionId;
 
 use super::bases::{Base, Bases, Cover, Cut, Held};
+use super::catalogue::fingerprint;
 use super::fetching::Scratch;
-use super::sizes::fingerprint;
 use super::state::Versions;
 use crate::api::{BaseInfo, CopyId};
 use crate::log::Replica;

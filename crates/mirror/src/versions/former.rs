@@ -7,15 +7,10 @@
 
 use twinvol_store::{Contents, VersionId};
 
-use super::catalogue::{Catalogue, Copy, Listing};
+use super::catalogue::{Catalogue, Copy, Former, Listing};
 use super::notes::{self, COPIES, PART_OF, copy_key};
 use super::state::Versions;
 use crate::api::{CopyId, CopyInfo};
-
-pub(super) struct Former {
-    pub(super) copy: Copy,
-    pub(super) part_of: CopyId,
-}
 
 impl Catalogue {
     pub(super) fn former(&self, id: CopyId) -> Option<&Copy> {

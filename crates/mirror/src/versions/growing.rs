@@ -3,9 +3,9 @@
 
 use twinvol_store::offset_of;
 
-use super::catalogue::MAX_LISTED;
+use super::catalogue::{MAX_LISTED, fingerprint};
 use super::notes::{self, SIZES};
-use super::sizes::{Sizes, fingerprint};
+use super::sizes::Sizes;
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Notice};
 

@@ -84,9 +84,8 @@ impl Keeper for Versions {
     }
 
     fn blocks_beyond_base(&self) -> u64 {
-        let in_flight = self.log.progress().tail.iter().map(|it| &it.blocks);
-        let unmarked = in_flight.chain(self.log.progress().doubt.iter().map(|it| &it.blocks));
-        self.changed().len() + unmarked.map(|it| it.len() as u64).sum::<u64>()
+        let in_flight = self.log.progress().tail.iter().map(|it| it.blocks.len() as u64);
+        self.changed().len() + in_flight.sum::<u64>() + self.doubt_index().blocks()
     }
 
     fn unsent_in(&self, writes: &Tip) -> Vec<Unsent> {

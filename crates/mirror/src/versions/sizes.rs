@@ -6,8 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use twinvol_store::{BLOCK_BYTES, MAX_VOLUME_BYTES, offset_of};
 
-use super::catalogue::{Catalogue, Listing};
-use super::notes;
+use super::catalogue::{Catalogue, fingerprint};
 use crate::api::CopyId;
 
 /// What is remembered of the sizes that the volume has had. It is empty until that has grown.
@@ -20,12 +19,6 @@ pub(crate) struct Sizes {
     /// Of the copies that are older than a growth, by [`fingerprint`].
     #[n(1)]
     pub(crate) copies: BTreeMap<u64, u32>,
-}
-
-/// Two backups can make different copies under one name.
-pub(super) fn fingerprint(Listing { id, tip, salt, .. }: &Listing) -> u64 {
-    let hash = blake3::hash(&notes::encode(&(id, tip, salt)));
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
 /// `None` if no volume can have that size.

@@ -1,6 +1,6 @@
 //! From messages to bytes and back.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::advance::AdvanceMessage;
 use super::basics::require;
@@ -9,6 +9,30 @@ use super::feed::Ordered;
 use super::message::Message;
 use super::resync::ResyncMessage;
 use crate::api::LinkLoss;
+
+const SLAB_BYTES: usize = 4096;
+const USUAL_HEAD_BYTES: usize = 256;
+
+/// Messages' heads are carved from one allocation, since another thread may free them.
+#[derive(Default)]
+pub(crate) struct Heads {
+    next: Vec<u8>,
+    slab: BytesMut,
+}
+
+impl Heads {
+    fn take_next(&mut self) -> Bytes {
+        if self.next.len() > USUAL_HEAD_BYTES {
+            return std::mem::take(&mut self.next).into();
+        }
+        if self.slab.capacity() < self.next.len() {
+            self.slab.reserve(SLAB_BYTES);
+        }
+        self.slab.extend_from_slice(&self.next);
+        self.next.clear();
+        self.slab.split().freeze()
+    }
+}
 
 impl Message {
     /// Block data travels after the rest of a message, so that neither side has to copy it.
@@ -30,16 +54,16 @@ impl Message {
     }
 
     /// The message without its payloads, the payloads' lengths, and the payloads.
-    pub(crate) fn encode(mut self) -> Vec<Bytes> {
+    pub(crate) fn encode(mut self, heads: &mut Heads) -> Vec<Bytes> {
         let mut parts = Vec::with_capacity(2);
         parts.push(Bytes::new());
         self.for_each_payload(|data| parts.push(std::mem::take(data)));
-        let mut head = Vec::with_capacity(64);
-        crate::notes::append(&self, &mut head);
+        let head = &mut heads.next;
+        crate::notes::append(&self, head);
         for part in &parts[1..] {
             head.put_u32_le(u32::try_from(part.len()).expect("a request's size is bounded"));
         }
-        parts[0] = head.into();
+        parts[0] = heads.take_next();
         parts
     }
 

@@ -58,6 +58,10 @@ pub(crate) enum ResyncMessage {
     /// Answered at once, to time the link.
     Ping,
     Pong,
+    /// The sender's clients can bear only so many lots under way to it. `None` ends that limit.
+    Window {
+        lots: Option<u16>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

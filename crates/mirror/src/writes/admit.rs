@@ -20,7 +20,7 @@ const MOST_PASSED: usize = 128;
 
 impl Writes {
     pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
-        let applied = self.applied.iter().filter_map(|it| it.write.as_deref());
+        let applied = self.applied.iter().filter_map(|it| it.write.as_ref());
         let under_way = self.queue.iter().chain(self.forwarded.values()).chain(applied);
         let pieces = self.company.pieces_for(out.now, &span, under_way.map(|it| &it.span));
         self.admit(versions, out, Write { pieces, ..Write::new(origin, span, out.now) });
@@ -62,7 +62,7 @@ impl Writes {
             write.origin.reply_to_write(out, Ok(Tip::default()));
         } else {
             self.company.note(out.now, &write.span.blocks());
-            self.queue.push_back(write);
+            self.queue.push_back(Box::new(write));
         }
     }
 
@@ -92,7 +92,7 @@ impl Writes {
         for (position, write) in self.queue.iter().enumerate().take(MOST_PASSED + 1) {
             let blocks = write.pieces.blocks_left(&write.span);
             if !held.intersects(blocks.clone()) && self.in_the_way_of(write).next().is_none() {
-                return (!self.would_overtake(write)).then_some((position, write));
+                return (!self.would_overtake(write)).then_some((position, &**write));
             } else if write.is_again || write.is_trial {
                 break;
             }
@@ -109,7 +109,7 @@ impl Writes {
 
     pub(super) fn in_the_way_of(&self, write: &Write) -> impl Iterator<Item = &Write> {
         let blocks = write.span.blocks();
-        (self.parked.values())
+        (self.parked.values().map(Box::as_ref))
             .filter(move |it| it.keeps_its_place() && overlap(&it.span.blocks(), &blocks))
     }
 

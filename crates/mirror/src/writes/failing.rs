@@ -14,7 +14,7 @@ impl Writes {
     pub(crate) fn abandon(&mut self, out: &mut Out, client: ClientId, error: RequestError) {
         self.dating.forget(client);
         let is_theirs = |write: &Write| write.origin.client() == Some(client);
-        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_deref_mut());
+        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_mut());
         let noting = self.noting.iter_mut().map(|(_, write)| write);
         for write in applied.chain(self.forwarded.values_mut()).chain(noting) {
             write.is_abandoned |= is_theirs(write);
@@ -23,7 +23,7 @@ impl Writes {
     }
 
     /// It fails, unless it is a trim that can make its own room. What may have been applied is not cut up.
-    pub(super) fn found_no_room(&mut self, out: &mut Out, mut write: Write) {
+    pub(super) fn found_no_room(&mut self, out: &mut Out, mut write: Box<Write>) {
         let is_untried = write.tries.id().is_none() && write.tries.write_numbers().is_empty();
         if write.caller().is_some() && is_untried && write.pieces.put_off_edges(&mut write.span) {
             self.requeue(write);
@@ -40,7 +40,8 @@ impl Writes {
         is_meant: impl Fn(&Write) -> bool,
     ) {
         let parked = self.parked.extract_if(.., |_, write| is_meant(write)).map(|(_, write)| write);
-        let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(&is_meant);
+        let (mut dropped, kept): (VecDeque<_>, _) =
+            self.queue.drain(..).partition(|write| is_meant(write));
         dropped.extend(parked);
         self.queue = kept;
         dropped.into_iter().for_each(|write| self.finish(out, write, Err(error)));
@@ -60,7 +61,7 @@ impl Writes {
             }
             applied.write_number = None;
             if let Some(write) = applied.write.take() {
-                self.finish(out, *write, Err(error));
+                self.finish(out, write, Err(error));
             }
         }
     }
@@ -71,9 +72,7 @@ impl Writes {
         self.applied.clear();
         self.applied_blocks.clear();
         self.dating.lost_track(out.now);
-        self.queue = self
-            .take_unapplied()
-            .map(|write| Write { edges: Default::default(), ..write })
-            .collect();
+        self.queue = self.take_unapplied().collect();
+        self.queue.iter_mut().for_each(|write| write.edges = Default::default());
     }
 }

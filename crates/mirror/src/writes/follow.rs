@@ -80,7 +80,7 @@ impl Writes {
                 write_number,
                 is_untold: false,
                 mirrored_at: Some(now),
-                write: write.map(Box::new),
+                write,
             },
         );
     }

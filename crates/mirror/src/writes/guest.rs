@@ -40,7 +40,8 @@ impl Writes {
             Err(_) if write.is_overtaken => self.finish(out, write, Err(RequestError::Overtaken)),
             Err(RequestError::NoSpace) => {
                 write.tries = Tries::of(write.tries.write_numbers().clone());
-                self.found_no_room(out, Write { label: None, is_trial: false, ..write })
+                (write.label, write.is_trial) = (None, false);
+                self.found_no_room(out, write)
             }
             Err(error) => self.finish(out, write, Err(error)),
         }
@@ -54,12 +55,15 @@ impl Writes {
         let saved = self
             .noting
             .partition_point(|&(save, _)| versions.durability().may_answer_as_guest(save));
-        for (_, write) in Vec::from_iter(self.noting.drain(..saved)) {
+        for (_, mut write) in Vec::from_iter(self.noting.drain(..saved)) {
             out.resume_if(write.is_trial, Work::Writes);
             let write_number = write.tries.write_numbers().clone();
             match (write.is_trial, write.is_abandoned) {
                 (false, _) => self.succeed(out, write, write_number, None),
-                (true, false) => self.requeue(Write { is_again: true, ..write }),
+                (true, false) => {
+                    write.is_again = true;
+                    self.requeue(write)
+                }
                 (true, true) => self.finish(out, write, Err(RequestError::Abandoned)),
             }
         }

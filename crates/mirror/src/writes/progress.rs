@@ -57,7 +57,7 @@ impl Writes {
                 .front()
                 .is_some_and(|it| self.in_the_way_of(it).any(|it| !it.vetting.has_waited))
             || (self.has_most_in_flight() && self.first_waits_for_peer(versions));
-        let held = self.queue.iter().take_while(|_| is_held).find(is_own);
+        let held = self.queue.iter().take_while(|_| is_held).find(|it| is_own(&it.as_ref()));
         let unapplied = self.forwarded.values().next().or(held).map(|it| waiting(it, it.arrived));
         Progress {
             waiting: mirrored.or(unapplied),

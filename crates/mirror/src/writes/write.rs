@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinvol_history::WriteNumber;
 
-use super::dating::Vetting;
+use super::dating::unseen::Vetting;
 use super::edges::ReadEdges;
 use super::pieces::Pieces;
 use super::tries::Tries;

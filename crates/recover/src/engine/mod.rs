@@ -2,12 +2,13 @@
 
 mod postgres;
 mod sqlite;
+mod sqlite_indexes;
 
 use std::path::Path;
 
 use anyhow::Result;
 
-use crate::schema::{Catalogue, Column, Table};
+use crate::schema::{Catalogue, Column, Index, Table};
 use crate::value::Value;
 use crate::{Database, Isolation, sandbox};
 
@@ -25,6 +26,7 @@ pub(crate) struct Scope<'a> {
     pub(crate) changed: Vec<&'a Table>,
     /// All of that database, as the winner has them.
     pub(crate) all: Vec<&'a Table>,
+    pub(crate) indexes: &'a [Index],
 }
 
 /// One version of a database that has recovered, and that database's SQL.

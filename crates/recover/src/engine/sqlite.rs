@@ -1,12 +1,13 @@
 //! SQLite, through `sqlite3`. Opening the file replays its log, or rolls back its journal.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted};
+use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted, sqlite_indexes};
 use crate::sandbox::{self, Isolation};
-use crate::schema::{Catalogue, Column, Name, Table};
+use crate::schema::{Catalogue, Column, Name, Table, Trigger, Upkeep};
 use crate::value::{Value, printable};
 
 const TABLES: &str = include_str!("sqlite_tables.sql");
@@ -48,7 +49,7 @@ impl Sqlite {
             sqlite.encoding = Encoding::Utf16 { is_big_endian: encoding.ends_with("be") };
         }
         let tables = tables.iter().map(|it| serde_json::from_str(it)).collect::<Result<_, _>>()?;
-        let mut catalogue = Catalogue { tables, gaps: Vec::new() };
+        let mut catalogue = Catalogue { tables, ..Catalogue::default() };
         // It fails by itself if an index needs one of the application's own functions.
         match sqlite.ask("PRAGMA ignore_check_constraints = on; PRAGMA quick_check(3);") {
             Ok(verdict) if verdict == ["ok"] => {}
@@ -58,6 +59,7 @@ impl Sqlite {
             }
             Err(error) => catalogue.gaps.push(format!("It was not checked for damage: {error}")),
         }
+        sqlite_indexes::describe(&sqlite, &mut catalogue)?;
         Ok((sqlite, catalogue))
     }
 
@@ -67,7 +69,7 @@ impl Sqlite {
         sandbox::run(self.isolation, &self.program, &arguments, script, each_line)
     }
 
-    fn ask(&self, script: &str) -> Result<Vec<String>> {
+    pub(super) fn ask(&self, script: &str) -> Result<Vec<String>> {
         let mut lines = Vec::new();
         self.run(script, &mut |line| {
             lines.push(String::from_utf8_lossy(line).into_owned());
@@ -119,6 +121,12 @@ fn dangling(scope: &Scope<'_>) -> String {
         )
     });
     format!("(SELECT 0{})", String::from_iter(counts))
+}
+
+/// Those that keep an index of a changed table.
+fn triggers<'a>(scope: &Scope<'a>) -> BTreeSet<&'a Trigger> {
+    let on = |table| scope.indexes.iter().flat_map(move |it| it.triggers_on(table));
+    scope.changed.iter().copied().flat_map(on).collect()
 }
 
 impl Engine for Sqlite {
@@ -185,15 +193,26 @@ impl Engine for Sqlite {
         format!(
             ".bail on\n.timeout 10000\n.once /dev/null\n.dbconfig enable_trigger off\n\
              PRAGMA foreign_keys = off;\nPRAGMA synchronous = EXTRA;\nBEGIN IMMEDIATE;\nCREATE TEMP TABLE {GUARD};\n\
-             CREATE TEMP TABLE twinvol_dangling AS SELECT {} AS before;\n",
-            dangling(scope)
+             CREATE TEMP TABLE twinvol_dangling AS SELECT {} AS before;\n{}",
+            dangling(scope),
+            String::from_iter(triggers(scope).iter().map(|it| &it.create[..]))
         )
     }
 
     // AUTOINCREMENT keeps up by itself.
     fn commit(&self, scope: &Scope<'_>, _: &[(&Column, i64)]) -> String {
+        let mut upkeep = String::new();
+        for trigger in triggers(scope) {
+            upkeep += &format!("DROP TRIGGER temp.{};\n", self.identifier(&trigger.name));
+        }
+        for index in scope.indexes.iter().filter(|it| it.upkeep == Upkeep::Rebuild) {
+            if scope.changed.iter().any(|it| index.may_be_made_from(it)) {
+                let name = self.identifier(&index.name);
+                upkeep += &format!("INSERT INTO main.{name} ({name}) VALUES ('rebuild');\n");
+            }
+        }
         format!(
-            "INSERT OR ROLLBACK INTO twinvol_guard (dangling) \
+            "{upkeep}INSERT OR ROLLBACK INTO twinvol_guard (dangling) \
              SELECT 1 FROM twinvol_dangling WHERE {} > before;\n\
              DROP TABLE temp.twinvol_guard;\nDROP TABLE temp.twinvol_dangling;\nCOMMIT;\n\
              .once /dev/null\n.dbconfig enable_trigger on\n",

@@ -113,6 +113,7 @@ fn gaps(plan: &Plan<'_>, tallies: &[Tally]) -> Vec<String> {
             Conflict::WinnersSchema,
             Conflict::Internal,
             Conflict::Unforeseen,
+            Conflict::Index,
             Conflict::UnlikeKey,
         ] {
             if let Some(count) = tally.conflicts.get(&conflict) {

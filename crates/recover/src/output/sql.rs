@@ -10,7 +10,6 @@ use anyhow::Result;
 
 use super::{Findings, Tally};
 use crate::case::Folder;
-use crate::change::Rows;
 use crate::engine::{Engine, Scope};
 use crate::plan::Compared;
 use crate::value::Row;
@@ -43,6 +42,7 @@ pub(super) fn write(
         let scope = Scope {
             changed: changed.clone().filter(|it| it.database.as_deref() == database).collect(),
             all: all.filter(|it| it.database.as_deref() == database).collect(),
+            indexes: &findings.winner.indexes,
         };
         write_transaction(&mut file, findings, engine, &scope, database)?;
         file.flush()?;
@@ -66,7 +66,7 @@ fn write_transaction(
             if conflict.is_some() || compared.table.database.as_deref() != database {
                 return Ok(());
             }
-            let statement = match (&rows.before, &rows.after, is_in_place(compared, rows)) {
+            let statement = match (&rows.before, &rows.after, compared.is_in_place(rows)) {
                 (Some(before), Some(after), true) if !is_adding => {
                     update(engine, compared, before, after)
                 }
@@ -89,14 +89,6 @@ fn write_transaction(
     let column = |(table, at): (usize, usize)| &plan.tables[table].table.columns[at];
     let highest = Vec::from_iter(highest.into_iter().map(|(place, top)| (column(place), top)));
     Ok(out.write_all(engine.commit(scope, &highest).as_bytes())?)
-}
-
-/// An update of a unique or a numbered column becomes a delete and an insert, since rows may have swapped values.
-fn is_in_place(Compared { table, .. }: &Compared<'_>, rows: &Rows) -> bool {
-    let (Some(before), Some(after)) = (&rows.before, &rows.after) else { return false };
-    let mut changed = table.columns.iter().enumerate().filter(|(at, _)| before[*at] != after[*at]);
-    let is_unique = |column: &str| table.uniques.iter().flatten().any(|it| it == column);
-    !table.has_other_uniques && changed.all(|(_, it)| it.sequence.is_none() && !is_unique(&it.name))
 }
 
 fn note_numbers(

@@ -101,6 +101,11 @@ impl Chunk {
         Some((0..).map_while(|index| self.base.select(rank(index)?)).collect())
     }
 
+    pub(super) fn first_from(&self, block: u32) -> Option<u32> {
+        let kept = self.base.range(block..).find(|&it| !self.removed.contains(it));
+        kept.into_iter().chain(self.added.range(block..).next()).min()
+    }
+
     pub(super) fn last(&self) -> Option<u32> {
         self.base.iter().rfind(|&block| !self.removed.contains(block)).max(self.added.max())
     }
@@ -146,6 +151,8 @@ impl Chunk {
     pub(super) fn among(&self, blocks: &RoaringBitmap) -> RoaringBitmap {
         let mut found = match self.base_bytes() > blocks.len() * BYTES_PER_LOOKUP {
             true => blocks.iter().filter(|&it| self.base.contains(it)).collect(),
+            // So it is with what a fetch has brought. The test ends at the first block that is lacking.
+            false if blocks.is_subset(&self.base) => blocks.clone(),
             false if are_long_lists([&self.base, blocks]) => sift(blocks, &self.base),
             false => &*self.base & blocks,
         };

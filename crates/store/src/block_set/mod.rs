@@ -69,6 +69,11 @@ impl BlockSet {
         self.chunks.values().next()?.iter().next()
     }
 
+    /// The first of its blocks that is not before this one.
+    pub fn first_from(&self, block: u32) -> Option<u32> {
+        self.chunks.range(block / CHUNK_BLOCKS..).find_map(|(_, chunk)| chunk.first_from(block))
+    }
+
     pub fn last(&self) -> Option<u32> {
         self.chunks.values().next_back()?.last()
     }

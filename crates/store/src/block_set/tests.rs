@@ -22,6 +22,10 @@ fn assert_same(set: &BlockSet, model: &BTreeSet<u32>) {
     assert_eq!(set.len(), model.len() as u64);
     assert!(set.iter().eq(model.iter().copied()));
     assert!(set.ranges().flatten().eq(model.iter().copied()));
+    let gaps = set.ranges().step_by(97).flat_map(|run| [run.start, run.end]);
+    for from in gaps.chain([0, CHUNK_BLOCKS - 1, CHUNK_BLOCKS, u32::MAX]) {
+        assert_eq!(set.first_from(from), model.range(from..).next().copied());
+    }
     let bytes = postcard::to_stdvec(set).unwrap();
     assert!(postcard::from_bytes::<BlockSet>(&bytes).unwrap().iter().eq(set.iter()));
 }

@@ -54,9 +54,24 @@ pub(crate) struct Step {
 }
 
 impl Step {
+    /// The list is seldom in the cache. A bisection would wait for each of its probes, and these overlap.
+    fn puts_before(&self, block: u32) -> usize {
+        const STRIDE: usize = 24;
+        let is_before = |it: &&Put| it.block < block;
+        let start =
+            STRIDE * self.puts.iter().skip(STRIDE).step_by(STRIDE).filter(is_before).count();
+        start + self.puts[start..].iter().take(STRIDE).filter(is_before).count()
+    }
+
+    fn put_of(&self, block: u32) -> Option<Put> {
+        self.puts.get(self.puts_before(block)).copied().filter(|it| it.block == block)
+    }
+
     fn put_indexes(&self, blocks: &Range<u32>) -> Range<usize> {
-        let before = |block| self.puts.partition_point(|it| it.block < block);
-        before(blocks.start)..before(blocks.end)
+        let start = self.puts_before(blocks.start);
+        // Each block has one put at most.
+        let near = &self.puts[start..self.puts.len().min(start + blocks.len())];
+        start..start + near.partition_point(|it| it.block < blocks.end)
     }
 
     fn run_indexes(&self, blocks: &Range<u32>) -> Range<usize> {
@@ -74,13 +89,12 @@ impl Step {
     }
 
     pub(crate) fn concerns(&self, block: u32) -> bool {
-        self.puts.binary_search_by_key(&block, |it| it.block).is_ok()
-            || !self.runs_in(&(block..block + 1)).is_empty()
+        self.put_of(block).is_some() || !self.runs_in(&(block..block + 1)).is_empty()
     }
 
     /// Returns the one that it displaces.
     pub(super) fn put(&mut self, put: Put) -> Option<Put> {
-        // The list is seldom in the cache, and its end has to be moved anyway. So this beats bisecting.
+        // Its end has to be moved anyway, so this beats even `puts_before`.
         const STRIDE: usize = 16;
         let is_before = |it: &Put| it.block < put.block;
         let start =
@@ -235,8 +249,7 @@ impl Moment<'_> {
             if self.versions.then(version, step.newest) != step.version {
                 continue;
             }
-            if let Ok(index) = step.puts.binary_search_by_key(&block, |it| it.block)
-                && let put = step.puts[index]
+            if let Some(put) = step.put_of(block)
                 && put.position(self.latest) < self.cut
             {
                 let at = Location::Logged(put.position(self.latest));

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use crate::BLOCK_BYTES;
-use crate::disk::{Disk, Op, Outcome};
+use crate::disk::{Disk, DiskError, Op, Outcome};
 use crate::entry::Address;
+use crate::hashed::Hashed;
 
 /// Reading over this many unwanted blocks costs less than another operation.
 const MAX_GAP_BLOCKS: u32 = 3;
@@ -15,10 +14,18 @@ const MAX_RUN_BLOCKS: usize = 256;
 /// Indexes into [`Gather::sorted`] that one operation covers.
 pub(super) type Span = Range<usize>;
 
+/// What has become of each block.
+pub(crate) type Found = Vec<Result<Hashed, DiskError>>;
+
+/// For metadata, which has hashes of its own.
+pub(crate) fn unhashed(found: Found) -> Vec<Outcome> {
+    found.into_iter().map(|it| Ok(it?.data)).collect()
+}
+
 pub(super) struct Gather {
     /// Each with its index in `found`.
     sorted: Vec<(Address, usize)>,
-    pub(super) found: Vec<Outcome>,
+    pub(super) found: Found,
     spans_left: usize,
     /// Blocks of spans that failed. They are read one at a time, or else the kernel would merge
     /// neighbours into one request again, and fail them together.
@@ -36,7 +43,7 @@ impl Gather {
         let span =
             |end: &mut usize, run: &[_]| Some(std::mem::replace(end, *end + run.len())..*end);
         let spans = Vec::from_iter(runs.scan(0, span));
-        let found = vec![Ok(Bytes::new()); sorted.len()];
+        let found = vec![Ok(Hashed::default()); sorted.len()];
         (Gather { sorted, found, spans_left: spans.len(), retries: Vec::new() }, spans)
     }
 
@@ -49,10 +56,13 @@ impl Gather {
     /// Returns the span to read next, if there is one now.
     pub(super) fn take(&mut self, span: Span, outcome: Outcome) -> Option<Span> {
         let first = self.sorted[span.start];
+        let place_of = |address: Address| (address.block - first.0.block) as usize;
+        let length = (place_of(self.sorted[span.end - 1].0) + 1) * BLOCK_BYTES;
         match outcome {
             Ok(bytes) => self.sorted[span].iter().for_each(|&(address, index)| {
-                let start = (address.block - first.0.block) as usize * BLOCK_BYTES;
-                self.found[index] = Ok(bytes.slice(start..start + BLOCK_BYTES));
+                let at = place_of(address);
+                let data = bytes.slice(at * BLOCK_BYTES..(at + 1) * BLOCK_BYTES);
+                self.found[index] = Ok(Hashed::new(data, at, &bytes[length..]));
             }),
             Err(error) if span.len() == 1 => self.found[first.1] = Err(error),
             Err(_) => self.retries.extend(span),
@@ -77,5 +87,5 @@ pub(crate) fn gather_now(disk: &mut dyn Disk, addresses: Vec<Address>) -> Vec<Ou
             next = gather.take(span, outcome);
         }
     }
-    gather.found
+    unhashed(gather.found)
 }

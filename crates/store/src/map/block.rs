@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::cache::Pin;
-use crate::checksum;
 use crate::disk::Disk;
 use crate::entry::{Entry, Source};
+use crate::hashed::Hashed;
 use crate::io::gather::gather_now;
 use crate::io::retries::reread;
 
@@ -31,9 +31,9 @@ impl Block {
     }
 
     /// Takes `data` if that is what it should be.
-    pub(crate) fn offer(&mut self, data: Option<Bytes>) {
-        let is_right = |data: &Bytes| checksum(self.number, data) == self.entry.checksum;
-        self.data = self.data.take().or_else(|| data.filter(is_right));
+    pub(crate) fn offer(&mut self, data: Option<impl Into<Hashed>>) {
+        let is_right = |it: &Hashed| it.checksum(self.number) == self.entry.checksum;
+        self.data = self.data.take().or_else(|| Some(data.map(Into::into).filter(is_right)?.data));
     }
 }
 

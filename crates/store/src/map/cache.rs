@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::contents::Contents;
 use crate::contents::directory::{Checked, Directory, Segment};
+use crate::contents::{Contents, Twins};
 use crate::disk::{Disk, DiskError, Outcome};
 use crate::entry::{Address, narrow};
 use crate::io::retries::may_pass;
 use crate::io::{Io, Reader};
-use crate::twinning::Twins;
 
 /// A page stays for so many polls after it was asked for, so that a caller gets all of its pages together.
 const KEPT_POLLS: u64 = 16;

@@ -4,11 +4,10 @@
 //! full disk could never empty its log. And the checkpoints and the map come before the slots, or those
 //! could take the last of the disk, and nothing could be recorded to free them.
 
-use crate::contents::Contents;
+use crate::contents::{Contents, Twins};
 use crate::disk::File;
 use crate::format::Checkpoint;
 use crate::log::checkpoint::journal_limit;
-use crate::twinning::Twins;
 use crate::{BLOCK_BYTES, Tuning};
 
 /// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.

@@ -8,11 +8,15 @@ use std::time::Duration;
 use super::needs::{MAX_STEP_BLOCKS, Need};
 use crate::disk::{File, Op};
 use crate::io::{Io, RETRY_AFTER, Writer};
+use crate::log::commit::Commits;
 use crate::tuning::Geometry;
 use crate::{BLOCK_BYTES, BlockSet, zeros};
 
 /// Fresh zones are written with zeros, this much at a time. A commit may have to wait behind that.
 const WARM_BLOCKS: u64 = 64;
+/// Beside commits, the next piece waits until they have used half as much, or for this long. If the pieces went back
+/// to back, a write would stand behind one on each of its ways to the disk.
+const WARM_PAUSE: Duration = Duration::from_millis(10);
 /// Some file systems cannot punch at all.
 const PUNCH_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
@@ -116,6 +120,8 @@ pub(super) struct Pool {
     punch_pause: Duration,
     pub(super) holes: VecDeque<(File, Range<u64>)>,
     next_refill: Duration,
+    /// If the last step was a piece of zeros: the positions of the log that the next waits for, and when it began.
+    last_zeros: Option<(Range<u64>, Duration)>,
 }
 
 impl Pool {
@@ -181,13 +187,20 @@ impl Pool {
         Some((task.file, task.units))
     }
 
-    fn can_step(&self, vouched: u64) -> bool {
-        let must_wait =
-            |it: &Task| matches!(it.kind, Kind::Release { logged, .. } if logged > vouched);
-        !self.is_busy && self.tasks.front().is_some_and(|it| !must_wait(it))
+    fn next_step(&self, commits: &Commits) -> Option<Duration> {
+        let (task, end) = (self.tasks.front().filter(|_| !self.is_busy)?, commits.end.block);
+        match (&task.kind, task.steps.front(), &self.last_zeros) {
+            (&Kind::Release { logged, .. }, ..) if logged > commits.vouched.at => None,
+            (_, Some(Op::Write { .. }), Some((pause, began)))
+                if end < pause.end && (end > pause.start || commits.in_flight() > 0) =>
+            {
+                Some(*began + WARM_PAUSE)
+            }
+            _ => Some(Duration::ZERO),
+        }
     }
 
-    pub(super) fn step(&mut self, now: Duration, vouched: u64, io: &mut Io) {
+    pub(super) fn step(&mut self, now: Duration, commits: &Commits, io: &mut Io) {
         if self.tasks.is_empty()
             && now >= self.next_refill
             && let Some((file, whole)) = self.holes.pop_front()
@@ -207,12 +220,17 @@ impl Pool {
                 steps,
             });
         }
-        if self.can_step(vouched)
+        if self.next_step(commits).is_some_and(|due| now >= due)
             && let Some(task) = self.tasks.front_mut()
             && let Some(op) = task.steps.pop_front()
         {
             if let Op::Punch { file, offset, bytes } = op {
                 self.forget_holes(file, offset..offset + bytes);
+            }
+            self.last_zeros = None;
+            if let Op::Write { parts, .. } = &op {
+                let blocks = parts.iter().map(|it| (it.len() / BLOCK_BYTES) as u64).sum::<u64>();
+                self.last_zeros = Some((commits.end.block..commits.end.block + blocks / 2, now));
             }
             self.is_busy = true;
             io.submit(Writer::Space(self.tasks[0].file), op);
@@ -272,9 +290,7 @@ impl Pool {
         (self.refused, self.just_refused) = (self.refused.map(|_| Duration::ZERO), false);
     }
 
-    pub(super) fn deadline(&self, vouched: u64) -> Option<Duration> {
-        self.can_step(vouched)
-            .then_some(Duration::ZERO)
-            .or(self.refused.filter(|_| self.tasks.is_empty()))
+    pub(super) fn deadline(&self, commits: &Commits) -> Option<Duration> {
+        self.next_step(commits).or(self.refused.filter(|_| self.tasks.is_empty()))
     }
 }

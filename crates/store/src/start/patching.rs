@@ -7,7 +7,8 @@
 //! | Names a block beyond the end | A growth |
 //! | Replaces only a part of a segment | A visit, without which the rest of that segment is unknown |
 
-use super::salvage::Chain;
+use bytes::Bytes;
+
 use crate::contents::Contents;
 use crate::contents::change::Change;
 use crate::log::dump;
@@ -16,6 +17,9 @@ use crate::{BlockSet, Mark, Record, Set, VersionId, format};
 
 /// No frame makes so many.
 const MOST_LOST_VERSIONS: u64 = 1 << 16;
+
+/// Commits without a gap among them, each with its position.
+pub(super) type Chain = Vec<(u64, Bytes)>;
 
 pub(super) struct Patcher {
     contents: Contents,

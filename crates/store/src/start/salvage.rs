@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
-use super::patching::Patcher;
+use super::patching::{Chain, Patcher};
 use super::tail;
 use crate::contents::Contents;
 use crate::contents::zones::Zones;
@@ -34,9 +32,6 @@ impl Salvaged {
         self.patched.volume_blocks
     }
 }
-
-/// Commits without a gap among them, each with its position.
-pub(super) type Chain = Vec<(u64, Bytes)>;
 
 /// Each by its position, with the block of the file in which it lies.
 type Heads = BTreeMap<u64, (u32, Head)>;

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::Store;
+use crate::contents::Twins;
 use crate::disk::File;
-use crate::twinning::Twins;
 
 /// The stock never makes the log longer than this share of the data.
 const DATA_PER_LOG_BLOCK: u64 = 32;

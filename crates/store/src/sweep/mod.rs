@@ -31,17 +31,17 @@ use self::pace::{LEAST_DEPTH, MOST_DEPTH, Pace};
 use self::parts::Parts;
 use self::visit::{Ended, Stage, Visit};
 use super::block_set::Ascending;
-use super::contents::Contents;
 use super::contents::change::Change;
 use super::contents::directory::Segment;
+use super::contents::{Contents, Twins};
 use super::deposits::{Deposits, Series};
 use super::entry::overlap;
+use super::io::gather::Found;
 use super::io::retries::may_pass;
 use super::io::{Io, Reader, VisitId};
 use super::log::commit::Commits;
 use super::map::cache::Cache;
 use super::rules::Rule;
-use super::twinning::Twins;
 use crate::disk::{DiskError, File, Outcome};
 use crate::{BlockSet, ReadId};
 
@@ -511,7 +511,7 @@ impl Sweep {
         &mut self,
         now: Duration,
         piece: (VisitId, usize),
-        found: Vec<Outcome>,
+        found: Found,
         contents: &Contents,
         io: &mut Io,
     ) -> Result<(), DiskError> {

@@ -11,12 +11,13 @@ use bytes::Bytes;
 use super::merge::Move;
 use crate::contents::recent::Recent;
 use crate::disk::{DiskError, File, Op, Outcome};
-use crate::entry::{Address, SUPERBLOCKS, TWIN_SUPERBLOCK, Units};
+use crate::entry::{Address, LOST, SUPERBLOCKS, TWIN_SUPERBLOCK, Units};
 use crate::format::{self, SUPERBLOCK_SEED};
+use crate::hashed::Hashed;
+use crate::io::gather::{Found, unhashed};
 use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
-use crate::store::LOST;
-use crate::{checksum, zeros};
+use crate::zeros;
 
 /// They are read together, and then written together, since waking the driver costs more than an
 /// operation. A commit may have to wait behind them.
@@ -155,7 +156,7 @@ impl Output {
         &mut self,
         now: Duration,
         (id, index): (VisitId, usize),
-        mut found: Vec<Outcome>,
+        mut found: Found,
         recent: &Recent,
         io: &mut Io,
     ) -> Result<usize, DiskError> {
@@ -165,11 +166,11 @@ impl Output {
         let again = std::mem::take(&mut piece.unread);
         let (moves, control) = match again.is_empty() {
             true => (&self.moves[all.clone()], Ok(())),
-            false => (&again[..], any_superblock(found.split_off(again.len()))),
+            false => (&again[..], any_superblock(unhashed(found.split_off(again.len())))),
         };
         let mut read = Vec::with_capacity(moves.len());
-        for (it, data) in moves.iter().zip(&found) {
-            let data = data.clone().ok().filter(|data| is_right(it, data));
+        for (it, data) in moves.iter().zip(found) {
+            let data = data.ok().filter(|data| is_right(it, data)).map(|it| it.data);
             match data.or_else(|| zeros(Rule::FailedReadSaysNothing.is_broken().into()).next()) {
                 Some(data) => read.push((it.to, data)),
                 // What has displaced it is logged before this visit is.
@@ -197,8 +198,8 @@ impl Output {
 }
 
 /// A block that came without its data has only a placeholder to move.
-fn is_right(it: &Move, data: &[u8]) -> bool {
-    checksum(it.block, data) == it.checksum || data == LOST
+fn is_right(it: &Move, read: &Hashed) -> bool {
+    read.checksum(it.block) == it.checksum || read.data[..] == LOST
 }
 
 fn any_superblock(found: Vec<Outcome>) -> Result<(), DiskError> {

@@ -10,12 +10,12 @@ use bytes::Bytes;
 use super::merge::{Merger, Move, SLOTS_AT_HAND};
 use super::output::Output;
 use crate::ReadId;
-use crate::contents::Contents;
 use crate::contents::bucket::Moment;
 use crate::contents::change::Swept;
 use crate::contents::directory::{Age, Segment};
 use crate::contents::recent::ALL_BLOCKS;
 use crate::contents::rows::Rows;
+use crate::contents::{Contents, Twins};
 use crate::deposits::{Deposits, Series};
 use crate::disk::{DiskError, File, Outcome};
 use crate::entry::{Address, Units};
@@ -24,7 +24,6 @@ use crate::map::cache::Cache;
 use crate::page::{self, Page};
 use crate::space::Space;
 use crate::tuning::Paging;
-use crate::twinning::Twins;
 
 pub(super) enum Stage {
     Reading,

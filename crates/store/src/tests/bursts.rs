@@ -129,7 +129,7 @@ fn data_that_is_overwritten_under_a_visit_is_not_taken_for_damaged() {
     }
     for _ in 0..200 {
         tick(&mut rig, 0);
-        assert_eq!(rig.store.contents.notes(crate::unmoved::NOTES).count(), 0);
+        assert_eq!(rig.store.contents.notes(crate::notes::NOTES).count(), 0);
     }
     assert!(rig.store.sweep.visits_made > 0);
 }

@@ -15,8 +15,9 @@ use crate::contents::recent::ALL_BLOCKS;
 use crate::disk::{File, OpId};
 use crate::entry::{Address, Source};
 use crate::log::layout::HEAD_BLOCKS;
+use crate::notes::NOTES;
 use crate::rules::{BROKEN, Rule};
-use crate::unmoved::{LONGEST_PAUSE, NOTES};
+use crate::unmoved::LONGEST_PAUSE;
 use crate::{Recovered, Ticket, Tuning};
 
 /// From this seed on, the owner makes deposits too.

@@ -130,6 +130,8 @@ impl Rig {
         } else {
             self.disk.complete(&op, issued)
         };
+        // A driver may add them or not.
+        let outcome = if issued.is_multiple_of(4) { outcome } else { op.with_hashes(outcome) };
         self.store.complete(self.now, id, outcome);
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::disk::Chaos;
+use super::disk::{Chaos, Ruin};
 use super::format_7::has_twins;
 use super::rig::{Rig, data, value_in};
 use crate::disk::{Disk, File, Op};
@@ -208,4 +208,34 @@ fn a_lost_page_that_spans_a_sparse_volume_is_gone_through_in_small_slices() {
     let (found, before) = (recover(&mut rig.disk).unwrap(), crate::lookups());
     assert!(matches!(found.start(&mut rig.disk, Tuning::tiny()), Err(OpenError::Damaged("map"))));
     assert!(crate::lookups() - before < u64::from(LAST / 4));
+}
+
+/// U520. The owner's copy of the older data is in the first commit after the start, and that is torn.
+#[test]
+fn a_commit_that_is_dropped_does_not_end_the_doubt_about_the_one_before() {
+    let mut rig = Rig::new(1000, Tuning::default());
+    let write = |rig: &mut Rig, block, value| {
+        rig.write([(block, value)]);
+        let entry = rig.look_up(|map| map.load(block..block + 1)?.entry(VOLUME, block));
+        let Source::Disk(address) = entry.source else { panic!("it is durable") };
+        address
+    };
+    let restart = |rig: &mut Rig| {
+        rig.kill(true);
+        let recovered = recover(&mut rig.disk).unwrap();
+        let older = recovered.doubts.covered.iter().map(|&(block, _, old)| (block, old)).collect();
+        let older = crate::read_now(&mut rig.disk, older).0;
+        let torn_commits = recovered.torn_commits;
+        rig.start(recovered);
+        (Vec::from_iter(older.into_iter().map(|it| (it.number, it.data))), torn_commits)
+    };
+    write(&mut rig, 7, 1);
+    let unreadable = write(&mut rig, 7, 2);
+    rig.disk.unreadable.insert(unreadable);
+    assert_eq!(restart(&mut rig), (vec![(7, Some(data(1)))], 0));
+    let torn = write(&mut rig, 8, 3);
+    rig.disk.ruin(torn.file, torn.block..torn.block + 1, Ruin::Zeros);
+    assert_eq!(restart(&mut rig), (vec![(7, Some(data(1)))], 1));
+    write(&mut rig, 8, 4);
+    assert_eq!(restart(&mut rig), (vec![], 0));
 }

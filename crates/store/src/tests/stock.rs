@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::rig::Rig;
-use crate::disk::File;
-use crate::{Geometry, Tuning, offset_of};
+use super::disk::written_by;
+use super::rig::{Rig, data};
+use crate::disk::{File, Op};
+use crate::{Geometry, Mark, Tuning, offset_of};
 
 const DATA_BLOCKS: u32 = 32_000;
 const ZONE_BLOCKS: u32 = 8;
@@ -88,4 +89,38 @@ fn the_stock_gives_way_to_data_on_a_disk_that_is_full_unannounced() {
         block += 1;
     }
     assert!(block - DATA_BLOCKS > 600 && log_blocks(&rig) < 200, "{block} {}", log_blocks(&rig));
+}
+
+#[test]
+fn zeros_are_spread_among_the_commits_and_still_come_before_them() {
+    let mut rig = Rig::new(1 << 16, Tuning::default());
+    let (volume, mut pieces, mut unwritten) = (rig.store.contents().volume(), Vec::new(), 0);
+    let is_commit = |op: &Op| matches!(op, Op::WriteDurably { file: File::Log, .. });
+    for first in (0..30_000).step_by(10) {
+        assert!(rig.has_room(10));
+        (first..first + 10).for_each(|it| _ = rig.store.write(volume, it, data(1), Mark::Alone));
+        rig.poll();
+        let (_, blocks) = rig
+            .outstanding
+            .iter()
+            .find(|it| is_commit(&it.1))
+            .and_then(|it| written_by(&it.1))
+            .unwrap();
+        unwritten += u32::from(
+            first >= 15_000 && !rig.disk.image(File::Log).blocks.contains_key(&blocks.start),
+        );
+        // The commit is the slowest of all.
+        let mut beside = 0;
+        while let Some(at) = rig.outstanding.iter().position(|it| !is_commit(&it.1)) {
+            beside += u32::from(matches!(rig.outstanding[at].1, Op::Write { file: File::Log, .. }));
+            rig.complete(at);
+            rig.poll();
+        }
+        pieces.push(beside);
+        while !rig.outstanding.is_empty() {
+            rig.complete(0);
+        }
+        rig.now += Duration::from_micros(700);
+    }
+    assert_eq!((pieces.iter().max(), unwritten), (Some(&1), 0));
 }

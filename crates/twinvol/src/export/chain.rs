@@ -12,10 +12,10 @@ use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
-use super::image::Image;
 use super::mark;
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
 use super::restored::{Layer, Likeness, ReadSnapshot, Restored};
+use crate::args;
 
 /// A longer one has a loop.
 const LONGEST_CHAIN: usize = 10_000;
@@ -101,15 +101,15 @@ pub(super) fn check_nothing_lies_over(
 
 /// The older backup is always named, or QEMU would take every block that has not changed for zeros.
 pub(super) fn label(
-    image: &Image<'_>,
+    args: &args::Export,
+    is_stream: bool,
     snapshot: Option<&SnapshotReport>,
     since: &SnapshotReport,
     read: ReadSnapshot,
 ) -> Result<Label> {
-    let args = image.args;
     let backing = match &args.backing {
         Some(given) => given.as_os_str().as_bytes(),
-        None => &guess_backing(image, &since.name)?.into_bytes(),
+        None => &guess_backing(&args.file, is_stream, &since.name)?.into_bytes(),
     };
     // QEMU takes what precedes such a colon for a protocol.
     let has_colon = backing.iter().find(|it| b":/".contains(it)) == Some(&b':');
@@ -129,11 +129,10 @@ pub(super) fn is_at_hand(file: &Path, label: &Label) -> bool {
     beside(file, &label.backing).exists()
 }
 
-fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
+fn guess_backing(file: &Path, is_stream: bool, snapshot: &str) -> Result<String> {
     const ENDINGS: [&str; 3] = [".qcow2", ".img", ".raw"];
     const PACKINGS: [&str; 12] =
         ["zst", "zstd", "gz", "xz", "bz2", "lz4", "lzo", "zip", "7z", "gpg", "age", "enc"];
-    let file = &image.args.file;
     // It may have been backed up before it met its namesake.
     let first_name = snapshot.split('~').next().unwrap_or(snapshot);
     let likely =
@@ -160,7 +159,7 @@ fn guess_backing(image: &Image<'_>, snapshot: &str) -> Result<String> {
             && !name.starts_with(&*own)
     };
     ensure!(
-        image.is_stream() || !others.iter().any(is_backup),
+        is_stream || !others.iter().any(is_backup),
         "other backups are beside {}, but that of {snapshot} is not, so it may never have been made; \
          {REMEDY}",
         file.display()

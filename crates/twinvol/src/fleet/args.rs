@@ -100,8 +100,8 @@ pub(crate) enum OnePair {
         /// As `fleet status` lists it
         #[arg(value_parser = copy_id)]
         id: CopyId,
-        /// The folder that `recover` made of this copy. Only a hash is kept
-        #[arg(long, value_name = "CASE")]
+        /// The folder that `recover` made of this copy, or else a file that lists its sales. Only a hash is kept
+        #[arg(long, value_name = "CASE|FILE")]
         evidence: PathBuf,
     },
     /// Move one pair's service

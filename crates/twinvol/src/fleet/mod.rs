@@ -80,7 +80,7 @@ impl Fleet {
     }
 
     fn inventory(&self, patterns: &[String]) -> Result<inventory::Inventory> {
-        inventory::select(inventory::read(&self.inventory_path()?)?, patterns)
+        inventory::select(later_keys::read_inventory(&self.inventory_path()?)?, patterns)
     }
 
     fn survey(&self, inventory: inventory::Inventory, key: &SecretKey) -> Result<Vec<Pair>> {

@@ -1,13 +1,16 @@
 //! A node's own commands, run from afar on one pair.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use twinvol_admin::control::Query;
 use twinvol_admin::control::admin::MAX_RANGES;
 use twinvol_admin::control::client::Daemon;
 use twinvol_admin::fleet::remote::Remote;
+use twinvol_admin::report::Report;
+use twinvol_mirror::CopyId;
 use twinvol_service::Ask;
 
 use super::args::{OnePair, ServiceCommand, Target};
+use crate::recovery::Blank;
 use crate::{diff, recovery, service, settle, upgrade};
 
 pub(super) fn run(command: &OnePair) -> Result<()> {
@@ -20,16 +23,17 @@ pub(super) fn run(command: &OnePair) -> Result<()> {
             if nodes.iter().any(has_something_to_accept) {
                 nodes.retain(has_something_to_accept);
             }
-            recovery::accept(the_one(&nodes)?, false, consent)
+            recovery::accept(the_one(&nodes)?, Blank::NotFromAfar, consent)
         }),
         OnePair::Settle { target, id, evidence } => on(target, |nodes| {
-            ensure!(
-                evidence.is_dir(),
-                "{} is no folder of `twinvol recover`; other evidence is held against what was \
-                 mounted on the node, so run `twinvol settle` there",
-                evidence.display()
-            );
-            settle::with_case(&nodes[0], *id, evidence)
+            // The copy may have been mounted on either node.
+            settle::with(&nodes[0], *id, evidence, |_, it| {
+                let mut asked = nodes.iter().filter(|node| can_weigh(node, *id));
+                asked.try_for_each(|node| {
+                    let weighed = node.ask(&Query::WeighEvidence(*id, it.clone()));
+                    weighed.map(drop).with_context(|| format!("on {}", node.name))
+                })
+            })
         }),
         OnePair::Service(ServiceCommand::Move { target, to }) => {
             on(target, |nodes| service::ask(&nodes[0], Ask::Move(to.clone())))
@@ -46,6 +50,11 @@ fn on(target: &Target, act: impl FnOnce(Vec<Remote<'_>>) -> Result<()>) -> Resul
     // The first is asked, and 0.3.0 offers only `diff`.
     nodes.sort_by_key(|it| upgrade::is_before(it.version, (0, 4)));
     act(nodes)
+}
+
+fn can_weigh(node: &Remote<'_>, id: CopyId) -> bool {
+    let lists_copy = |it: Report| it.copies.iter().any(|it| it.id == id.to_string());
+    !upgrade::is_before(node.version, (0, 4)) && node.report().map_or(true, lists_copy)
 }
 
 fn has_something_to_accept(node: &Remote<'_>) -> bool {

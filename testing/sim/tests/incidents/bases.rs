@@ -1,12 +1,12 @@
 //! A divergence keeps its base: the version that both sides had when they parted.
 
-use twinvol_mirror::{BaseInfo, Command, CopyId, Export, State};
+use twinvol_mirror::{BaseInfo, Command, CopyId, Export, Notice, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
-    Image, copies, filled_pair, heal_until_both_versions_are_whole, image, millis, only_copy,
-    paused_resync, promote, restart_without_its_last_writes, tight_pair, volume, wins,
+    Image, copies, filled_pair, filled_with, heal_until_both_versions_are_whole, image, millis,
+    only_copy, paused_resync, promote, restart_without_its_last_writes, tight_pair, volume, wins,
 };
 
 #[track_caller]
@@ -97,6 +97,36 @@ fn a_write_in_flight_that_only_one_disk_got_is_in_neither_nodes_base() {
         assert_eq!(pair.read(side, 5), base[5]);
         assert_ne!(pair.read(side.peer(), 5), base[5], "the write was to reach one disk");
         assert_base_outlasts_resolve(pair, winner, &base);
+    }
+}
+
+/// U600.
+#[test]
+fn a_base_that_a_full_disk_cannot_complete_does_not_end_each_link() {
+    for (seed, reserve_blocks) in (0..).zip([None, Some(0), Some(20), Some(200)]) {
+        let setup = Setup { reserve_blocks, ..Setup::new(seed, Layout::dense(300)) };
+        let mut pair = filled_with(setup);
+        // B will write only where the base is empty, so to give that up would free nothing.
+        crate::trim(&mut pair, B, 7);
+        let base = volume(&mut pair, A);
+        restart_without_its_last_writes(&mut pair, A, |pair| {
+            pair.begin_write(A, 5);
+            pair.run_for(millis(50));
+            pair.cut_link();
+        });
+        pair.split_writing(A, &Vec::from_iter(100..250), &[7]);
+        pair.heal_link();
+        crate::until_notice(&mut pair, B, |it| matches!(it, Notice::Judged { .. }));
+        pair.limit_disk(B, Some(0));
+        pair.run_for(millis(5000));
+        pair.take_notices();
+        pair.run_for(millis(3000));
+        let is_lost = |it: &Notice| matches!(it, Notice::LinkLost { .. });
+        assert!(!crate::noticed(&mut pair, is_lost), "the nodes meet for ever");
+
+        pair.limit_disk(B, None);
+        heal_until_both_versions_are_whole(&mut pair);
+        assert_base_of_sides(&mut pair, &base);
     }
 }
 

@@ -147,6 +147,24 @@ fn a_power_loss_at_any_step_of_a_sale_never_looks_like_a_rollback() {
     }
 }
 
+/// The first is too large to be carried, so the second could not be put back.
+#[test]
+fn nor_does_one_while_a_small_commit_overlaps_a_large_one() {
+    let mut setup = usual(0);
+    setup.config.store.overlap_blocks = 1;
+    let mut pair = selling(setup, A, true);
+    let large = pair.layout().block(8).start..pair.layout().block(24).start;
+    for (apart, steps) in (0..8).flat_map(|apart| (0..24).map(move |steps| (apart, steps))) {
+        (0..2).for_each(|_| _ = pair.write(A, 1));
+        pair.start_write(A, large.clone());
+        (0..apart).for_each(|_| _ = pair.step(Duration::MAX));
+        pair.begin_write(A, 1);
+        (0..steps).for_each(|_| _ = pair.step(Duration::MAX));
+        pair.power_cycle(A);
+        assert!(!pair.status(A).outdated, "after {apart} and {steps} steps");
+    }
+}
+
 #[test]
 fn a_write_that_never_reached_the_peer_is_no_loss_when_its_disk_goes() {
     for setup in [usual(1), with_two_syncs(1)] {

@@ -54,7 +54,7 @@ impl Fault {
 /// Runs `scene` for one more step each time, until the pair is at rest in the state `end` before
 /// the fault comes. `check` names the outcome, and all the names are returned.
 /// Each fault has a thread of its own, which is named after it.
-fn at_every_step<Known, Outcome: Ord + Send>(
+pub(crate) fn at_every_step<Known, Outcome: Ord + Send>(
     scene: impl Fn() -> (Pair, Known) + Sync,
     end: impl Fn(&mut Pair, &Known) -> bool,
     check: impl Fn(&mut Pair, Known) -> Outcome + Sync,

@@ -156,6 +156,22 @@ fn a_narrow_link_hardly_freezes_the_only_writer() {
     }
 }
 
+/// U373. What a try leaves in the queue makes the next link seem distant, so each try is a long wait.
+#[test]
+fn a_narrow_link_with_a_long_queue_hardly_freezes_the_only_writer() {
+    let ail = |till: &mut Till| {
+        till.pair.set_link_time_per_block(millis(160));
+        if till.separations() > 0 {
+            till.pair.set_link_latency(millis(10));
+        }
+        till.sell(100);
+    };
+    is_hardly_frozen("200 kbit/s", 13_000, ail, |till| {
+        till.pair.set_link_latency(Duration::from_micros(300));
+        till.pair.widen_link(Duration::from_micros(30))
+    });
+}
+
 #[test]
 fn a_very_lossy_link_hardly_freezes_the_only_writer() {
     let ail = |till: &mut Till| {
@@ -195,6 +211,91 @@ fn every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_now_and_
         }
         assert_eq!(till.separations(), 0, "{}", till.side);
     }
+}
+
+/// U200.
+#[test]
+#[should_panic = "the pair splits"]
+fn every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_after_two_cuts() {
+    let mut till = each_till().next().unwrap();
+    for _ in 0..2 {
+        till.cut(1500);
+        till.sell_until_level(2000);
+        till.sell(1000);
+    }
+    let before = till.separations();
+    till.cut(208);
+    till.sell(500);
+    assert_eq!(till.separations(), before, "the pair splits");
+}
+
+/// In ms, how long two machines of `journal/storm-runs/500-pairs` ran, and then stood still. They had the
+/// pairs 327 and 301, which split. Such stalls took under a tenth of their worst minute.
+const RECORDED_STALLS: [&[(u64, u64)]; 2] = [
+    &[
+        (100, 239),
+        (1191, 194),
+        (731, 156),
+        (1587, 153),
+        (4429, 141),
+        (1905, 88),
+        (707, 137),
+        (152, 157),
+        (80, 82),
+        (140, 92),
+        (685, 121),
+        (233, 187),
+        (656, 106),
+        (1312, 111),
+        (66, 108),
+        (724, 145),
+        (1140, 147),
+        (1921, 87),
+        (370, 176),
+        (67, 167),
+    ],
+    &[
+        (100, 82),
+        (109, 305),
+        (882, 88),
+        (912, 82),
+        (993, 82),
+        (1448, 335),
+        (336, 172),
+        (408, 112),
+        (1678, 103),
+        (454, 129),
+        (17, 137),
+        (34, 152),
+        (1022, 128),
+        (3160, 277),
+        (590, 111),
+        (1267, 210),
+    ],
+];
+
+#[test]
+fn every_write_stays_mirrored_beside_a_machine_that_stalls_now_and_then() {
+    let stalls = RECORDED_STALLS.into_iter().zip([Till::pause_peer, Till::hang_peers_disk]);
+    for (mut till, (stalls, stand_still)) in each_till().step_by(3).zip(stalls) {
+        for &(between, stall) in stalls {
+            till.sell(between);
+            stand_still(&mut till, stall);
+        }
+        till.sell(500);
+        assert_eq!(till.separations(), 0, "{}", till.side);
+    }
+}
+
+/// Its stalls are too far apart to be told from those above within seconds.
+#[test]
+fn a_peer_that_limps_a_little_takes_under_a_tenth_of_a_minute() {
+    let mut till = each_till().next().unwrap();
+    for _ in 0..60 {
+        till.hang_peers_disk(120);
+        till.sell(880);
+    }
+    assert!(till.frozen_for < millis(6000), "frozen for {:?}", till.frozen_for);
 }
 
 /// Each stall leaves a backlog, and the peer then takes that at the full rate.
@@ -238,7 +339,6 @@ fn long_waits_do_not_add_up_while_the_peers_clients_may_write_again() {
 
 /// U140. Between the rare sales of one, the other counts as the only writer.
 #[test]
-#[should_panic = "the pair splits"]
 fn two_writers_with_the_shipped_settings_do_not_diverge_on_a_longer_route() {
     for mut till in each_till().take(2) {
         till.depth = 1;
@@ -247,6 +347,19 @@ fn two_writers_with_the_shipped_settings_do_not_diverge_on_a_longer_route() {
             till.pair.write(till.side.peer(), 31);
             till.sell(8000);
         }
+        assert_eq!(till.separations(), 0, "the pair splits");
+    }
+}
+
+/// U140.
+#[test]
+fn two_writers_do_not_diverge_if_the_route_changes_between_the_rare_sales() {
+    for mut till in each_till().take(2) {
+        till.depth = 1;
+        till.pair.write(till.side.peer(), 31);
+        till.sell(3000);
+        till.pair.reroute(millis(40));
+        till.sell(8000);
         assert_eq!(till.separations(), 0, "the pair splits");
     }
 }
@@ -260,6 +373,53 @@ fn a_cut_takes_none_of_the_patience_with_a_peer_that_is_slow_to_rejoin() {
         till.sell(100);
         assert_eq!(till.separations(), 1, "{}", till.side);
     }
+}
+
+/// The seller is killed, and its peer sells. The seller's disk then stalls for so long as it rejoins.
+fn rejoin_as_killed_seller(stall_millis: u64) {
+    for mut till in each_till().take(2) {
+        let seller = till.side;
+        while !till.open.is_empty() {
+            till.at_once = 0;
+            till.sell(4);
+        }
+        till.pair.begin_write(seller, 31);
+        till.pair.kill(seller);
+        (till.side, till.at_once) = (seller.peer(), 1);
+        till.sell(3000);
+        till.frozen_for = Duration::ZERO;
+        till.pair.start(seller);
+        while till.pair.state(till.side) == Some(State::Separated) {
+            till.sell(4);
+        }
+        till.hang_peers_disk(stall_millis);
+        till.sell_until_level(5000);
+        till.sell(200);
+        assert!(till.frozen_for.is_zero(), "sales wait for {:?}", till.frozen_for);
+    }
+}
+
+#[test]
+fn no_sale_waits_long_as_a_killed_seller_rejoins() {
+    rejoin_as_killed_seller(0);
+}
+
+/// U14. A node gets the whole patience, although it has yet to catch up.
+#[test]
+#[should_panic = "sales wait"]
+fn no_sale_waits_long_as_a_killed_seller_rejoins_with_a_stalling_disk() {
+    rejoin_as_killed_seller(880);
+}
+
+/// U530. Each stall passes for one lost packet that waits for TCP's long timer.
+#[test]
+#[should_panic = "frozen for"]
+fn a_link_that_keeps_stalling_briefly_hardly_freezes_the_only_writer() {
+    let ail = |till: &mut Till| {
+        till.cut(160);
+        till.sell(200);
+    };
+    is_hardly_frozen("160 ms, 200 ms", 13_000, ail, |_| ());
 }
 
 #[test]

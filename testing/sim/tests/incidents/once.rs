@@ -264,7 +264,12 @@ fn a_long_trim_on_the_loser_of_a_merge_spares_what_was_written_since() {
 /// links, none of which lasts until the next try arrives.
 #[test]
 fn a_write_whose_first_try_is_older_than_the_history_takes_effect_once() {
-    let mut setup = Setup::new(1, Layout::dense(32));
+    // Only about half of the seeds show the planted bug `try-is-forgotten`.
+    (1..=16).for_each(outlast_the_history);
+}
+
+fn outlast_the_history(seed: u64) {
+    let mut setup = Setup::new(seed, Layout::dense(32));
     setup.config.history_generations = 8;
     let mut pair = Pair::level_with(setup);
     pair.fail_disk(B, Some(0));

@@ -6,20 +6,20 @@ use twinvol_sim::Side::{self, A, B};
 
 use crate::{acts, audited, exclusive, filled_pair, filled_with, has_problem, millis};
 
-fn rejoin(pair: &mut Pair) {
+pub(crate) fn rejoin(pair: &mut Pair) {
     Side::BOTH.into_iter().for_each(|side| pair.start(side));
     pair.heal_until(State::Connected);
     pair.run_for(millis(100));
 }
 
-fn destroy(pair: &mut Pair, side: Side) {
+pub(crate) fn destroy(pair: &mut Pair, side: Side) {
     pair.set_memo_goes_too(true);
     pair.empty_disk(side);
 }
 
 /// Both nodes report one possible loss of `side`'s, and no other.
 #[track_caller]
-fn assert_reported(pair: &Pair, side: Side) {
+pub(crate) fn assert_reported(pair: &Pair, side: Side) {
     for node in Side::BOTH {
         let status = pair.status(node);
         let possible = status.possible_losses.iter().map(|it| (&it.node[..], it.blocks));

@@ -277,6 +277,7 @@ pub(crate) fn publish(outcomes: &[Outcome], surveys: &[Survey], out: &Path) -> R
     fs::write(out.join("machines.csv"), figures::machines_csv(&storm))?;
     fs::write(out.join("surveys.csv"), office::csv(&storm))?;
     fs::write(out.join("stalls.csv"), stalls::csv(&storm))?;
+    fs::write(out.join("waits.csv"), stalls::waits_csv(&storm))?;
     fs::write(out.join("storm.svg"), plot::over_time(&storm).to_string())?;
     eprintln!("The report, the plot and a line for each pair are in {}.", out.display());
     print!("{text}");

@@ -32,7 +32,11 @@ fn patiences(cause: Cause) -> &'static [Patience] {
 
 /// The time within `window` in which any of the stalls was going on.
 fn covered<'a>(stalls: impl Iterator<Item = &'a Stall>, window: &Range<f64>) -> f64 {
-    let mut spans = Vec::from_iter(stalls.map(|stall| &stall.span));
+    time_in(stalls.map(|stall| &stall.span), window)
+}
+
+fn time_in<'a>(spans: impl Iterator<Item = &'a Range<f64>>, window: &Range<f64>) -> f64 {
+    let mut spans = Vec::from_iter(spans);
     spans.sort_by(|one, other| one.start.total_cmp(&other.start));
     let (mut sum, mut reached) = (0.0, window.start);
     for span in spans {
@@ -116,8 +120,13 @@ impl Pair<'_> {
         let splits = partings.into_iter().map(|(at, until, node, parting)| {
             let is_explained = explains(stalls.iter().map(|it| &it.1), at, parting.cause);
             let before = at - 2.0 * patiences(parting.cause)[0].0..at;
+            let [lately, in_a_minute] = [6.0, 60.0].map(|seconds| {
+                let end = parting.span.start + LOGGED_WITHIN;
+                duration(time_in(node.figures.freezes.iter(), &(end - seconds..end)))
+            });
             let account = format!(
-                "{} at {at:.3} s, for {}, {}: {}{}",
+                "{} at {at:.3} s, for {}, after long waits of {lately} in 6 s and {in_a_minute} in 60, \
+                 {}: {}{}",
                 node.name(),
                 duration(until - at),
                 self.load_in(storm, &before),
@@ -159,6 +168,17 @@ pub(super) fn csv(storm: &Storm) -> String {
         format!("{node},{},{:.3},{:.0}\n", it.probe.name(), it.span.start, it.seconds() * 1e3)
     };
     "node,probe,from_s,ms\n".to_owned() + &String::from_iter(pairs.flat_map(Pair::stalls).map(line))
+}
+
+/// Of the pairs that were not cut, when some write was in a wait of over 0.1 s.
+pub(super) fn waits_csv(storm: &Storm) -> String {
+    let lines = storm.pairs.iter().flat_map(|pair| pair.nodes).flat_map(|node| {
+        node.figures
+            .freezes
+            .iter()
+            .map(|it| format!("{},{:.3},{:.0}\n", node.name(), it.start, (it.end - it.start) * 1e3))
+    });
+    "node,from_s,ms\n".to_owned() + &String::from_iter(lines)
 }
 
 pub(super) fn summary(storm: &Storm) -> String {

@@ -1,6 +1,7 @@
 //! One room's client. It is open loop, as the benchmark's is: latency counts from when a write
 //! was due. Unlike that one, it outlives its server, and checks reads as it goes.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::plan::{Role, Timeline};
 
 /// Of all requests. They come on top of the writes.
 const READ_SHARE: f64 = 0.05;
+const LONG_WAIT_SECONDS: f64 = 0.1;
 const RETRY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
@@ -36,6 +38,23 @@ pub(super) struct Record {
     /// When and why a connection broke.
     pub breaks: Vec<(f64, String)>,
     pub outage_seconds: f64,
+}
+
+impl Record {
+    /// The spans in which some write was in a long wait.
+    pub(super) fn freezes(&self) -> Vec<Range<f64>> {
+        let long = self.writes.iter().filter(|it| it.answered - it.due > LONG_WAIT_SECONDS);
+        let mut spans = Vec::from_iter(long.map(|it| it.due..it.answered));
+        spans.sort_by(|one, other| one.start.total_cmp(&other.start));
+        spans.dedup_by(|next, first| {
+            let overlaps = next.start <= first.end;
+            if overlaps {
+                first.end = first.end.max(next.end);
+            }
+            overlaps
+        });
+        spans
+    }
 }
 
 pub(super) struct Load<'a> {

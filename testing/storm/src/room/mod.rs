@@ -34,6 +34,7 @@ const NOTICE_SECONDS: f64 = 2.0;
 /// Writes that a kill left unanswered are in doubt too, and the record does not list them.
 const UNANSWERED_ALLOWANCE: usize = 256;
 const MAX_PARTINGS: usize = 200;
+const MAX_FREEZES: usize = 1000;
 
 /// Where a room is.
 pub(crate) struct Site {
@@ -225,6 +226,7 @@ impl Room {
         figures.tally = summary.tally;
         if !self.role.is_cut {
             figures.partings = summary.partings.iter().take(MAX_PARTINGS).cloned().collect();
+            figures.freezes = record.freezes().into_iter().take(MAX_FREEZES).collect();
         }
         figures.level_seconds = summary.level_since.map(|at| (at - timeline.storm.end).max(0.0));
         (figures.reads, figures.outage_seconds) = (record.reads, record.outage_seconds);

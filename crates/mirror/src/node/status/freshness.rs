@@ -53,9 +53,11 @@ impl Node {
             .filter(|session| session.is_fed())
             .map(|session| session.missing_blocks(versions));
         let behind_by = missing.or(versions.memo().expected().and_then(|expected| expected.blocks));
-        let is_behind = session.is_some_and(Session::serves_through_peer)
-            || versions.is_behind_replica()
-            || (behind_by.is_some() && versions.changed().is_empty());
+        let is_behind = || {
+            session.is_some_and(Session::serves_through_peer)
+                || versions.is_behind_replica()
+                || (behind_by.is_some() && versions.changed().is_empty())
+        };
         let (freshness, reason) = if session.is_some_and(Session::is_diverged) {
             (Freshness::PossiblyBehind, "both nodes wrote, so this volume lacks the other's writes")
         } else if self.lacks_lease_for(time) {
@@ -69,7 +71,7 @@ impl Node {
             (Freshness::Behind, "this disk is empty")
         } else if versions.is_outdated() {
             (Freshness::Behind, "this disk lacks writes that this node once had or acknowledged")
-        } else if is_behind {
+        } else if is_behind() {
             (Freshness::Behind, "the other node has writes that this volume lacks")
         } else if versions.has_moved() {
             (

@@ -47,9 +47,9 @@ impl Writes {
         &mut self,
         versions: &Versions,
         out: &mut Out,
-        mut write: Write,
+        mut write: Box<Write>,
         attempt: Attempt,
-    ) -> Option<Write> {
+    ) -> Option<Box<Write>> {
         let judgement = self.judge(&mut write, attempt.forwards);
         // What has been tried is tried again as it was.
         if write.origin.client().is_some() && !write.is_again {
@@ -137,7 +137,7 @@ impl Writes {
 
     /// Some queued write is from before that time, and the leader would not be told that it is late.
     pub(crate) fn would_pass_for_timely(&self, time: Duration) -> bool {
-        let mut dates = self.queue.iter().filter_map(Write::caller).map(|it| it.sent_after);
+        let mut dates = self.queue.iter().filter_map(|it| it.caller()).map(|it| it.sent_after);
         dates.any(|sent_after| sent_after < time && !self.dating.late.is_late(sent_after))
     }
 
@@ -168,8 +168,8 @@ impl Writes {
         let Writes { dating, queue, parked, forwarded, applied, .. } = self;
         dating.late.expire(now, |time| {
             let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
-            let writes = unapplied.chain(applied.iter().filter_map(|it| it.write.as_deref()));
-            writes.filter_map(Write::caller).any(|it| it.sent_after < time)
+            let writes = unapplied.chain(applied.iter().filter_map(|it| it.write.as_ref()));
+            writes.filter_map(|it| it.caller()).any(|it| it.sent_after < time)
         });
     }
 
@@ -198,7 +198,7 @@ impl Writes {
     /// See [`crate::Event::ClientCannotBeAsked`]. One that the leader has asked about goes first.
     pub(crate) fn fail_one_unseen(&mut self, out: &mut Out, client: ClientId) {
         let asked = self.put_off_for(client).next().map(|question| question.token);
-        let waits = |_: &u64, it: &mut Write| {
+        let waits = |_: &u64, it: &mut Box<Write>| {
             it.origin.client() == Some(client) && it.vetting.waits_since.is_some()
         };
         if let Some(write) = asked.and_then(|token| self.forwarded.get_mut(&token)) {
@@ -215,7 +215,7 @@ impl Writes {
     fn put_off_for(&self, client: ClientId) -> impl Iterator<Item = &Question> {
         self.dating.to_answer.iter().filter(move |it| {
             let write = self.forwarded.get(&it.token).filter(|write| !write.is_abandoned);
-            let caller = write.and_then(Write::caller).filter(|caller| caller.client == client);
+            let caller = write.and_then(|it| it.caller()).filter(|caller| caller.client == client);
             caller.is_some_and(|caller| self.dating.unseen.may_have_gone_by(caller, it.about))
         })
     }
@@ -233,8 +233,7 @@ impl Writes {
         client: ClientId,
         waiters: Waiters,
     ) -> impl Iterator<Item = (Duration, bool)> {
-        let is_theirs = move |write: &&Write| write.origin.client() == Some(client);
-        let parked = self.parked.values().filter(is_theirs);
+        let parked = self.parked.values().filter(move |it| it.origin.client() == Some(client));
         parked
             .filter_map(move |it| Some((it.vetting.waits_since?, self.holds_up(it, waiters))))
             .chain(self.put_off_for(client).map(|it| (it.heard, true)))
@@ -283,7 +282,7 @@ impl Writes {
             }
             let awaited =
                 self.forwarded.get(&token).filter(|it| !it.is_abandoned && !it.is_overtaken);
-            let caller = awaited.and_then(Write::caller);
+            let caller = awaited.and_then(|it| it.caller());
             if caller.is_some_and(|caller| self.dating.unseen.may_have_gone_by(caller, about)) {
                 if let Some(write) = self.forwarded.get_mut(&token).filter(|_| !is_put_off) {
                     write.pieces.cuts_data &= write.vetting.contests == 0;

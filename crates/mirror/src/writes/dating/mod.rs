@@ -14,7 +14,7 @@ mod judge;
 mod late;
 mod overwritten;
 mod reserving;
-mod unseen;
+pub(super) mod unseen;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -24,7 +24,6 @@ pub(super) use self::judge::Attempt;
 pub(crate) use self::judge::Waiters;
 use self::late::Late;
 use self::unseen::Unseen;
-pub(super) use self::unseen::Vetting;
 use super::write::Write;
 use crate::api::{ClientId, Lane};
 use crate::durability::FeedPlace;

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::api::ClientId;
-use crate::change::overlap;
+use crate::change::{any_overlaps, overlap};
 use crate::durability::FeedPlace;
 use crate::origin::Caller;
 
@@ -26,6 +26,8 @@ pub(super) struct Unseen {
     last_seen: BTreeMap<ClientId, Sighting>,
     /// The latest writes, in the order in which they got their places.
     recent: VecDeque<Placed>,
+    /// Those of each. Every write searches this, so it is kept apart.
+    recent_blocks: VecDeque<Range<u32>>,
     /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
     /// All that the peer has sent was read by then, which may be long after the turn's time.
@@ -47,7 +49,6 @@ struct Placed {
     /// The same for it and all before it.
     all_begun_by: Duration,
     writer: Writer,
-    blocks: Range<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -159,10 +160,12 @@ impl Unseen {
     fn remember(&mut self, begun_by: Duration, writer: Writer, blocks: Range<u32>) {
         if self.recent.len() == RECENT_WRITES {
             let oldest = self.recent.pop_front().expect("it is full");
+            self.recent_blocks.pop_front();
             self.forgotten = (self.forgotten.0 + 1, oldest.all_begun_by);
         }
         let all_begun_by = self.and_all_before(begun_by);
-        self.recent.push_back(Placed { begun_by, all_begun_by, writer, blocks });
+        self.recent.push_back(Placed { begun_by, all_begun_by, writer });
+        self.recent_blocks.push_back(blocks);
     }
 
     /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
@@ -176,10 +179,27 @@ impl Unseen {
 
     /// Some of these blocks may hold a write that began then or later, other than the follower's.
     pub(super) fn may_be_newer(&self, time: Duration, blocks: &Range<u32>) -> bool {
-        let mut since = (self.recent.iter().rev().take_while(|it| it.all_begun_by >= time))
-            .filter(|it| it.writer != Writer::Follower);
         self.volumes_date.max(self.forgotten.1) >= time
-            || since.any(|it| it.begun_by >= time && overlap(&it.blocks, blocks))
+            || self.writers_since(time, blocks, 0).any(|it| it != Writer::Follower)
+    }
+
+    /// Of the writes to these blocks that may have begun then or later, but for the `skipped` oldest.
+    fn writers_since(
+        &self,
+        time: Duration,
+        blocks: &Range<u32>,
+        skipped: usize,
+    ) -> impl Iterator<Item = Writer> {
+        // They are few as a rule, and a binary search would visit cold memory.
+        let mut starts = (3..).map(|power| self.recent.len().saturating_sub(1 << power));
+        let is_early_enough = |&at: &usize| at == 0 || self.recent[at].all_begun_by < time;
+        let mut first = starts.find(is_early_enough).unwrap_or(0).max(skipped);
+        if !any_overlaps(self.recent_blocks.range(first..), blocks) {
+            first = self.recent.len();
+        }
+        (self.recent.range(first..).zip(self.recent_blocks.range(first..)))
+            .filter(move |(it, its)| it.begun_by >= time && overlap(its, blocks))
+            .map(|(it, _)| it.writer)
     }
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
@@ -201,17 +221,16 @@ impl Unseen {
         };
         let (forgotten, forgotten_time) = self.forgotten;
         let placed = forgotten + self.recent.len() as u64;
-        let uncleared = self.recent.iter().rev().zip(it.cleared..placed).map(|(write, _)| write);
-        let mut rivals = (uncleared.take_while(|other| other.all_begun_by >= from))
-            .filter(|other| other.begun_by >= from && overlap(&other.blocks, blocks))
-            .filter(|other| other.writer != Writer::Client(caller.client))
+        let cleared = usize::try_from(it.cleared.saturating_sub(forgotten)).expect("they are few");
+        let mut rivals = (self.writers_since(from, blocks, cleared))
+            .filter(|&other| other != Writer::Client(caller.client))
             .peekable();
         if forgotten > it.cleared && forgotten_time >= from {
             Rivals::Any
         } else if rivals.peek().is_none() {
             it.cleared = placed;
             Rivals::None
-        } else if rivals.all(|other| other.writer == Writer::Leader) {
+        } else if rivals.all(|other| other == Writer::Leader) {
             Rivals::Leaders
         } else {
             Rivals::Any
