@@ -1,6 +1,6 @@
 # Retiring a server
 
-Issue 69, item 5.
+The command is not in the product. [The patch](../experiments/retire.patch) has it, with its tests.
 
 ## The problem
 

@@ -215,38 +215,3 @@ fn a_new_server_is_a_possible_loss_until_that_is_accepted() {
     assert_healthy(&york);
     assert!(has("york possible_loss closed") && !has("york possible_loss open"));
 }
-
-#[test]
-fn a_retirement_explains_one_new_log_and_no_changed_one() {
-    let office = Office::new();
-    let mut york = office.enlist("york");
-    Record::written(&york.a, 0..10);
-    office.audit(&["--all"]);
-    sudo(&york.a, "alice", "retire", &["b"]);
-    york.b.stop();
-    let inventory = fs::read_to_string(office.fleet.file("inventory")).unwrap();
-    let (of_a, of_b) = inventory.split_once('\n').unwrap();
-    york.replace_disk(Side::B);
-    york.b.configure(&format!("admin = '{}'", of_b.split(' ').nth(1).unwrap()));
-    let dir = text(&york.b.settings.dir);
-    run(tied_command(BINARY).args(["operator", "add", dir, "auditor", &office.key])).ok();
-    let of_b = office.fleet.run(&["line", dir, "--pair", "york"]).ok();
-    fs::write(office.fleet.file("inventory"), format!("{of_a}\n{of_b}")).unwrap();
-    york.b.start();
-    york.wait_for("connected");
-    let audit = office.audit(&["--all"]);
-    assert_eq!(cases(&audit), ["york log closed"]);
-    assert_mentions(&audit["cases"][0]["settled_by"].to_string(), "alice");
-
-    york.b.stop();
-    fs::remove_file(york.b.settings.dir.join("audit.log")).unwrap();
-    york.b.start();
-    york.wait_for("connected");
-    let audit = office.audit(&["--all"]);
-    let third = audit["cases"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .find(|it| it["id"].as_str().unwrap().starts_with("b: log 3 does not begin"));
-    assert_eq!(third.unwrap()["standing"], "unexplained");
-}

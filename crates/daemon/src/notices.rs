@@ -3,7 +3,7 @@
 use twinvol_admin::audit::words::{loss, snapshot_step};
 use twinvol_admin::report::access::{lost_writes, unheard_writes};
 use twinvol_host::units::{blocks, size};
-use twinvol_mirror::{Command, Notice, RetireStep, SnapshotStep, Whose};
+use twinvol_mirror::{Command, Notice, SnapshotStep, Whose};
 
 /// Completes "... asks to".
 pub(super) fn wish(command: &Command) -> String {
@@ -37,9 +37,6 @@ pub(super) fn wish(command: &Command) -> String {
             "let this node's fenced clients write again".to_owned()
         }
         Command::Grow { size_bytes } => format!("grow the volume to {}", size(*size_bytes)),
-        Command::Retire(node, RetireStep::Check) => format!("check whether {node} can be retired"),
-        Command::Retire(node, RetireStep::Retire) => format!("retire {node}"),
-        Command::Retire(node, RetireStep::Undo) => format!("take back the retirement of {node}"),
         Command::Empty => "empty this volume".to_owned(),
         Command::LimitResync { bytes_per_second: Some(limit) } => {
             format!("limit the resync to {}/s", size(*limit))

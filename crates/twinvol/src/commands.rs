@@ -250,13 +250,6 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Retire a sound node, so that its server can be replaced without an alarm
-    ///
-    /// On either node of a connected pair. It first compares and repairs both disks, as `verify` does. It
-    /// is refused if that node has a client that may write, or anything that the other lacks. The node then
-    /// goes on mirroring, but lets no client write, even after a restart. Switch it off, and let an empty
-    /// one join in its place.
-    Retire(super::retire::Retire),
     /// Throw away a volume that has no room to catch up, and fill it again from the other node
     ///
     /// It is refused unless this node's disk is full, it holds no divergence copies, and the other

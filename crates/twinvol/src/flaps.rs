@@ -21,7 +21,6 @@ pub(crate) fn ask(node: &impl Daemon, query: &Query) -> Result<()> {
     let not_begun = [
         Refusal::NotLevel.to_string(),
         Refusal::CannotGrowApart.to_string(),
-        Refusal::CannotRetireApart.to_string(),
         ServiceRefusal::NotLevel.to_string(),
     ];
     let mut flaps = 0..MOST_FLAPS;

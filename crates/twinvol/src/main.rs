@@ -29,7 +29,6 @@ mod mount;
 mod operators;
 mod recover;
 mod recovery;
-mod retire;
 mod service;
 mod set;
 mod settle;
@@ -137,7 +136,6 @@ fn run(command: Command) -> Result<()> {
             recovery::accept(&node.directory(), blank, &consent)
         }
         Command::Grow { node, size, json } => grow::grow(&node.directory(), size.0, json),
-        Command::Retire(args) => retire::retire(&args),
         Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),

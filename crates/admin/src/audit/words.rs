@@ -154,15 +154,6 @@ fn describe(act: &Act) -> String {
                 None => format!("this disk caught up with the volume's growth, {sizes}"),
             }
         }
-        Act::Retire { asker, node, is_undone: false } => {
-            format!(
-                "{} retired {node}, which lets no client write from now on",
-                who(asker.as_ref())
-            )
-        }
-        Act::Retire { asker, node, is_undone: true } => {
-            format!("{} took back the retirement of {node}", who(asker.as_ref()))
-        }
         Act::Empty { asker } => {
             format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))
         }

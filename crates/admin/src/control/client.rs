@@ -79,7 +79,6 @@ impl Connection {
                 | Query::ReloadKeys
                 | Query::Empty
                 | Query::Grow { .. }
-                | Query::Retire(..)
                 | Query::Import
                 | Query::Settle(..)
                 | Query::Service(_)

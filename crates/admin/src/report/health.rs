@@ -120,7 +120,6 @@ checks! {
     NO_STANDBY: Warn,
     UNIT_FAILED: Warn,
     BACKUP_OLD: Warn,
-    RETIRED: Warn,
 }
 
 /// Findings that say no more than the state does.
@@ -150,7 +149,6 @@ pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::MemoLate => MEMO_LATE,
         Problem::MemoLost => MEMO_LOST,
         Problem::CopiesPileUp => COPIES_PILE_UP,
-        Problem::Retired => RETIRED,
     };
     check.finding(sentence)
 }

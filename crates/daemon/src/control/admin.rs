@@ -166,7 +166,6 @@ mod tests {
             (Query::Unfence(ShownClients::OutOfReach), [false, false]),
             (Query::Empty, [false, false]),
             (Query::Grow { size_bytes: 1 << 40 }, [false, false]),
-            (Query::Retire("b".into(), twinvol_mirror::RetireStep::Retire), [false, false]),
             (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),
         ] {

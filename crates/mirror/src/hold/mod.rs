@@ -5,11 +5,9 @@ mod cache;
 mod forks;
 mod horizon;
 mod layout;
-mod retired;
 mod state;
 
 pub(crate) use self::cache::{Disk, Served};
 pub use self::forks::Forks;
 pub(crate) use self::layout::{TELLING_BLOCKS, find_in_store, recognise};
-pub(crate) use self::retired::Retired;
 pub(crate) use self::state::{Hold, MOST_DEPOSIT_BYTES};

@@ -32,12 +32,7 @@ fn hello() -> Hello {
             memo_born: Some(6),
             memo_may_be_own: true,
         },
-        hold: HoldPart {
-            access: Access::Auto,
-            layout: Some("l".into()),
-            deposit: vec![60, 61],
-            is_retired: None,
-        },
+        hold: HoldPart { access: Access::Auto, layout: Some("l".into()), deposit: vec![60, 61] },
         volume: VolumePart {
             generations: vec![(&generation(2)).into()],
             tip: tip(11),

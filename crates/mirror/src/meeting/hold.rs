@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 
 use crate::api::Access;
-use crate::hold::{Hold, Retired};
+use crate::hold::Hold;
 use crate::versions::Versions;
 
 #[derive(Debug, Encode, Decode)]
@@ -17,8 +17,6 @@ pub(super) struct HoldPart {
     /// The receiver's last [`HoldMessage::Deposit`](crate::wire::HoldMessage::Deposit).
     #[cbor(n(2), with = "minicbor::bytes")]
     pub(super) deposit: Vec<u8>,
-    #[n(3)]
-    pub(super) is_retired: Option<bool>,
 }
 
 impl HoldPart {
@@ -27,15 +25,7 @@ impl HoldPart {
             access: hold.setting(),
             layout: hold.saved().layout.clone(),
             deposit: versions.peers_deposit().into(),
-            is_retired: (hold.retired() == Retired::Own).then_some(true),
         }
-    }
-
-    /// True if the peer was retired, and this is another machine, or one that has gone back.
-    pub(super) fn ends_retirement(&self, versions: &mut Versions, hold: &mut Hold) -> bool {
-        let ends = hold.retired() == Retired::Peer && self.is_retired != Some(true);
-        ends.then(|| hold.set_retired(versions, Retired::Neither));
-        ends
     }
 
     /// `was_level`: the sender has mirrored before.

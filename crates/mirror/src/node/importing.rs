@@ -15,7 +15,6 @@ use crate::versions::MAX_COPIES;
 impl Node {
     /// False: that is about to be known.
     fn may_import(&self) -> Result<bool, Refusal> {
-        self.refuse_if_retired()?;
         let (versions, session) = (&self.parts.versions, self.phase.session());
         let own = self.parts.hold.describe(&versions.ledger().identity.node);
         let mut clients = own.iter().chain(session.into_iter().flat_map(Session::peers_clients));

@@ -51,7 +51,6 @@ pub(super) const BEFORE_FEED: &[Chore] = &[
     Chore::Session(SessionChore::FetchCopies),
     Chore::Session(SessionChore::Recording),
     Chore::Session(SessionChore::Growth),
-    Chore::Session(SessionChore::Retiring),
     Chore::Session(SessionChore::Surroundings),
     Chore::Session(SessionChore::Verify),
 ];

@@ -26,7 +26,6 @@ pub(crate) enum SessionChore {
     FetchCopies,
     Recording,
     Growth,
-    Retiring,
     Surroundings,
     Verify,
     Resync,
@@ -52,7 +51,6 @@ impl Session {
             }
             SessionChore::Recording => self.recording.has_work(versions),
             SessionChore::Growth => self.growth.has_work(),
-            SessionChore::Retiring => self.retiring.has_work(),
             SessionChore::Surroundings => self.surroundings.has_work(),
             SessionChore::Verify => self.verifier.has_work(),
             SessionChore::Resync => return self.sender.due(),
@@ -91,7 +89,6 @@ impl Session {
             }
             SessionChore::Recording => self.recording.send_due(versions, out),
             SessionChore::Growth => self.growth.send_due(versions, out),
-            SessionChore::Retiring => self.retiring.send_due(parts),
             SessionChore::Surroundings if has_disk => self.surroundings.poll(versions, out, reader),
             SessionChore::Verify => {
                 let (is_busy, is_level) =

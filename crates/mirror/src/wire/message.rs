@@ -110,7 +110,6 @@ families! {
     #[serde(with = "tagged")] Surroundings(super::verify::SurroundingsMessage): several,
     #[serde(with = "tagged")] Bases(super::bases::BaseList): one,
     Early(super::early::EarlyMessage): several,
-    #[serde(with = "tagged")] Retiring(super::retiring::RetiringMessage): several,
 }
 
 impl Program {

@@ -235,8 +235,6 @@ pub(crate) struct Oracle {
     trailing: [knowledge::Trailing; 2],
     /// See [`World::allow_possible_loss`](crate::World::allow_possible_loss).
     pub(crate) allows_possible_loss: bool,
-    /// An operator has asked for that, and has not been told since that it is undone.
-    may_be_retired: [bool; 2],
     link: Link,
     since_level: SinceLevel,
     /// The last few acknowledgements that each followed the one before; see `confirm`.
@@ -311,7 +309,6 @@ impl Oracle {
             memo_outages: Default::default(),
             trailing: Default::default(),
             allows_possible_loss: false,
-            may_be_retired: [false; 2],
             link: Link::default(),
             since_level: SinceLevel::default(),
             rounds: [0; 4],

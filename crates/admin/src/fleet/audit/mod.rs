@@ -3,9 +3,7 @@
 mod archive;
 mod case;
 mod matters;
-mod replaced;
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::thread;
@@ -18,7 +16,6 @@ use twinvol_mirror::Witness;
 
 pub use self::archive::Archive;
 pub use self::case::{Case, Kind, Standing, Step};
-use self::replaced::Break;
 use super::remote::ask_within;
 use super::survey::Pair;
 use crate::audit::{Audit, Event};
@@ -145,23 +142,19 @@ fn examine(
     witnesses: &[(String, Witness)],
     found: &mut FleetAudit,
 ) -> Result<()> {
-    let (mut logs, mut faults, mut breaks) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut logs, mut faults) = (Vec::new(), Vec::new());
     for node in archive.nodes(&pair.pair)? {
         let (all, mut events) = (archive.logs(&pair.pair, &node)?, Vec::new());
-        let mut last_began = None;
         for (at, (number, path)) in all.iter().enumerate() {
             let witness = witnesses.iter().find(|it| it.0 == node && at + 1 == all.len());
-            let began = OnceCell::new();
-            let keeps = |event: &Event| {
-                began.get_or_init(|| event.time.clone());
-                matters::has_bearing(event) || replaced::has_bearing(event)
-            };
-            let audit = Audit::keeping(path, witness.map(|it| it.1.clone()), None, keeps)?;
-            let began = began.into_inner();
-            let before = std::mem::replace(&mut last_began, began.clone());
+            let audit =
+                Audit::keeping(path, witness.map(|it| it.1.clone()), None, matters::has_bearing)?;
             if at > 0 {
-                let (node, numbers) = (node.clone(), [all[at - 1].0, *number]);
-                breaks.push(Break { node, numbers, began: [before, began] });
+                faults.push(format!(
+                    "{node}: log {number} does not begin with the archived log {}: it was cut \
+                     short, changed or replaced",
+                    all[at - 1].0
+                ));
             }
             faults.extend(audit.faults.iter().map(|it| format!("{node}: in log {number}, {it}")));
             events.extend(audit.entries.into_iter().map(|it| it.event).chain(audit.waiting));
@@ -188,7 +181,6 @@ fn examine(
         }
     }
     let fault = |text: &String| Case::found(&pair.pair, Kind::Log, Standing::Unexplained, text);
-    found.cases.extend(breaks.iter().map(|it| it.case(&pair.pair, &logs)));
     found.cases.extend(faults.iter().map(fault).chain(matters::cases(pair, &logs)));
     close_accepted(&pair.pair, &mut found.cases, archive)
 }

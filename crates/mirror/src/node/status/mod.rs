@@ -33,7 +33,6 @@ const REPORTED: &[fn(&Node, &mut Problems)] = &[
     Node::report_old_disk,
     Node::report_losses,
     Node::report_switch,
-    Node::report_retirement,
     Node::report_memo,
     Node::report_doubt_copies,
     Node::report_peer,
