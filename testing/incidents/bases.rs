@@ -135,3 +135,28 @@ fn a_base_that_a_full_disk_gave_up_is_absent_there_and_whole_on_the_other_node()
         assert!(!place.exists());
     }
 }
+
+/// Q20. All that the image lacks would pass for deletes, and all that it has for the other side's own work.
+#[test]
+fn sides_have_no_base_across_an_import_on_either() {
+    for (importer, winner) in [(Side::A, "a"), (Side::B, "a")] {
+        let pair = depot().size_bytes(16 * MIB).cuttable().start();
+        let image = pair.scratch().join("night.img");
+        Record::written(&pair.a, 0..50);
+        pair.a.run("export", &[text(&image)]).ok();
+        Record::written(&pair.a, 50..100);
+        pair.separate();
+        pair.node(importer).run("import", &[text(&image), "--yes"]).ok();
+        Record::written(&pair.a, 100..110);
+        Record::written(&pair.b, 110..120);
+        pair.rejoin("diverged");
+        pair.wait_for_replicas();
+        pair.nodes().iter().for_each(|it| assert_eq!(it.status()["base_uri"], Value::Null));
+        resolve(&pair.a, winner, &[]).ok();
+        pair.wait_for("connected");
+        for copies in pair.nodes().map(divergence_copies) {
+            assert!(!copies.is_empty());
+            copies.iter().for_each(|it| assert_eq!(it["base_absent"], "never_had", "{it}"));
+        }
+    }
+}

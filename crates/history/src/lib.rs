@@ -39,12 +39,16 @@ pub struct GenerationId {
 
 impl GenerationId {
     /// The last digits of `random`. An id that has them by chance only makes less provable.
-    const RENUMBERED: u64 = 0xff_ffff;
+    const STAND_IN: u64 = 0xff_ffff;
 
-    /// For a generation whose one write stands for writes that had other numbers. The id says so, since
-    /// every release passes that on unchanged.
-    pub fn renumbered(self) -> GenerationId {
-        GenerationId { random: self.random | Self::RENUMBERED, ..self }
+    /// For a *stand-in*: a generation whose one write makes a volume that its parents do not explain. The id
+    /// says so, since every release passes that on unchanged.
+    pub fn marked(self) -> GenerationId {
+        GenerationId { random: self.random | Self::STAND_IN, ..self }
+    }
+
+    pub fn is_marked(self) -> bool {
+        self == self.marked()
     }
 }
 
@@ -98,12 +102,11 @@ pub struct Generation {
 }
 
 impl Generation {
-    /// Its one write has the data of earlier writes that it does not name: it stands for a merge, a promoted
-    /// snapshot or partial copy, or writes that were numbered anew.
+    /// It stands for an import, a merge, a promoted snapshot or partial copy, or writes that were numbered
+    /// anew. Earlier releases did not mark a merge or a promotion, but gave it no parents.
     fn is_stand_in(&self) -> bool {
         let is_mirrored = self.node.is_none() && self.writer.is_some();
-        (self.parents.is_empty() && self.id.depth > 0 && !is_mirrored)
-            || self.id == self.id.renumbered()
+        (self.parents.is_empty() && self.id.depth > 0 && !is_mirrored) || self.id.is_marked()
     }
 
     pub fn is_sound(&self) -> bool {
@@ -300,6 +303,13 @@ impl History {
             && !own.clone().flatten().any(Generation::is_stand_in)
             && (own.all(|it| it.is_some()) || is_last_shared(&common));
         is_exact.then_some(common)
+    }
+
+    /// Whether `new` has a stand-in that may have replaced the data of `old`'s writes. One without parents
+    /// replaces nothing that it claims to have.
+    pub fn may_have_replaced(&self, new: &Tip, old: &Tip) -> bool {
+        let names_writes = |id| self.get(id).is_none_or(|it| !it.parents.is_empty());
+        self.beyond(new, old).any(|(id, _)| id.is_marked() && names_writes(id))
     }
 
     /// Newest first. To forget one would let [`Self::exactly_common`] prove more.

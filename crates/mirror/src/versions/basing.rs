@@ -47,8 +47,18 @@ impl Versions {
         let (bases, history) = (self.bases(), &self.history);
         let is_of_sides =
             |tip: &Tip| bases.of_sides().is_some_and(|it| history.are_equal(&it.tip, tip));
-        let common = history.exactly_common([old, new], is_of_sides)?;
+        let common = self.common_of([old, new], is_of_sides)?;
         (!history.contains(new, old)).then(|| bases.as_listed(&common, history))
+    }
+
+    /// [`History::exactly_common`](twinvol_history::History::exactly_common), which cannot see the imports of earlier releases.
+    fn common_of(
+        &self,
+        sides: [&Tip; 2],
+        is_last_shared: impl FnOnce(&Tip) -> bool,
+    ) -> Option<Tip> {
+        let common = self.history.exactly_common(sides, is_last_shared)?;
+        (!sides.iter().any(|side| self.has_peer_imported_since(&common, side))).then_some(common)
     }
 
     /// That copy has just been left, and has this [base](Self::base_between).
@@ -76,13 +86,13 @@ impl Versions {
         &mut self,
         theirs: impl Iterator<Item = (&'a Tip, &'a [u64])> + Clone,
     ) {
-        let (listed, has_sides) = (self.fingerprints(), self.replica().is_some());
-        let (bases, store) = (&mut self.catalogue.bases, self.log.store_mut());
         for (tip, copies) in theirs.clone() {
-            for &copy in copies.iter().filter(|it| listed.contains(it)) {
-                bases.name_for_copy(store, &self.history, copy, tip);
+            for copy in self.copies_with_base(|copy| copies.contains(&copy).then_some(tip)) {
+                self.catalogue.bases.name_for_copy(self.log.store_mut(), &self.history, copy, tip);
             }
         }
+        let has_sides = self.replica().is_some();
+        let (bases, store) = (&mut self.catalogue.bases, self.log.store_mut());
         if has_sides {
             bases.respell_for_sides(store, &self.history, theirs.map(|it| it.0));
         } else {
@@ -96,9 +106,13 @@ impl Versions {
         self.replica().is_none() && self.bases().of_sides().is_some()
     }
 
-    fn fingerprints(&self) -> BTreeSet<u64> {
-        let copies = self.catalogue.with_formers().filter(|it| !it.listing.doubt);
-        copies.map(|it| fingerprint(&it.listing)).collect()
+    /// The fingerprints of the copies for which `base_of` gives a base that may stand.
+    fn copies_with_base<'a>(&self, base_of: impl Fn(u64) -> Option<&'a Tip>) -> BTreeSet<u64> {
+        let copies = self.catalogue.with_formers().map(|it| &it.listing).filter(|it| !it.doubt);
+        let sound = copies.map(|it| (it, fingerprint(it))).filter(|&(listing, copy)| {
+            base_of(copy).is_some_and(|base| !self.is_base_across_import(base, listing))
+        });
+        sound.map(|(_, copy)| copy).collect()
     }
 
     /// If not, [`Self::review_bases`] would do nothing.
@@ -118,7 +132,7 @@ impl Versions {
                 [self.base(), base].iter().all(|it| !self.are_marks_void(it, common))
             };
             let sides = is_apart.then_some([self.tip(), theirs]);
-            let common = sides.and_then(|it| self.history.exactly_common(it, marks_hold));
+            let common = sides.and_then(|it| self.common_of(it, marks_hold));
             self.catalogue.bases.name_for_sides(
                 self.log.store_mut(),
                 &self.history,
@@ -128,7 +142,8 @@ impl Versions {
         if !self.bases().all().is_empty() {
             let ids = self.bases().all().iter().map(|it| it.id);
             let is_taken = |&id: &_| !self.is_free(id) || self.snapshots().knows(id);
-            let (taken, copies) = (Vec::from_iter(ids.filter(is_taken)), self.fingerprints());
+            let taken = Vec::from_iter(ids.filter(is_taken));
+            let copies = self.copies_with_base(|copy| self.bases().of_copy(copy).map(|it| &it.tip));
             self.catalogue
                 .bases
                 .keep_only_for(self.log.store_mut(), &copies, |id| taken.contains(&id));

@@ -3,6 +3,7 @@
 //!
 //! Its history has the writes that it replaces, but its volume lacks their data. So across an import,
 //! the history proves nothing: no version is dropped or overwritten, no client stays, and nothing is merged.
+//! Its generation is marked as a stand-in. An earlier release's is known only by its copy, or as a node's last import.
 
 use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::{BlockSet, Mark, Record, Set, SetOp, VersionId};
@@ -50,7 +51,7 @@ impl Versions {
         self.peers_import = import;
     }
 
-    fn has_peer_imported_since(&self, old: &Tip, peers_tip: &Tip) -> bool {
+    pub(super) fn has_peer_imported_since(&self, old: &Tip, peers_tip: &Tip) -> bool {
         self.has_import_between(old, peers_tip)
             || self.peers_import.iter().any(|import| self.is_between(import, old, peers_tip))
     }
@@ -60,6 +61,30 @@ impl Versions {
         let own = self.own_import();
         let listed = self.catalogue.copies().iter().filter_map(|it| self.import_of(&it.listing));
         listed.chain(&own).any(|import| self.is_between(import, old, new))
+    }
+
+    /// Whether the volume provably has these writes, and what they wrote is gone only by later writes.
+    pub(crate) fn has_data_of(&self, old: &Tip) -> bool {
+        self.history.contains(self.tip(), old)
+            && !self.history.may_have_replaced(self.tip(), old)
+            && !self.has_peer_imported_since(old, self.tip())
+    }
+
+    /// Whether an import lies between that base and the copy, or the volume for which the copy was left.
+    /// Only an earlier release names such a base, since only its imports are not marked.
+    pub(super) fn is_base_across_import(&self, base: &Tip, copy: &Listing) -> bool {
+        let listings = || self.catalogue.copies().iter().map(|it| &it.listing);
+        let later = listings().filter(|it| it.ordinal > copy.ordinal);
+        let later = Vec::from_iter(later.filter_map(|it| self.import_of(it)));
+        let own = self.own_import();
+        let imports = listings().filter_map(|it| self.import_of(it));
+        let mut imports = imports.chain(&own).chain(&self.peers_import);
+        imports.any(|import| {
+            let may_be_winners =
+                !later.contains(&import) && !import.newest().is_some_and(|it| it.is_marked());
+            copy.tip.as_ref().is_some_and(|loser| self.is_between(import, base, loser))
+                || (may_be_winners && self.is_between(import, base, self.tip()))
+        })
     }
 
     /// Whether this node's volume has an import that the peer's lacks, and the reverse.
@@ -145,7 +170,8 @@ impl Versions {
         let with = Set::Changed(old.version);
         self.assign(Set::Changed(new), with);
         self.log.append(Record::Combine { set: Set::Unsent, op: SetOp::Union, with });
-        let tip = self.begin_with_one_write(self.next_parents(), Author::Alone);
+        let generation = self.new_stand_in(self.next_parents(), Author::Alone);
+        let tip = self.begin_with(&generation);
         old.base = tip.clone();
         self.switch(new, tip.clone());
         self.decided = self.ticket();

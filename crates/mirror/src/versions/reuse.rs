@@ -12,7 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinvol_history::{Generation, GenerationId, Tip, WriteNumber};
+use twinvol_history::{GenerationId, Tip, WriteNumber};
 use twinvol_memo::{Digest, Unsent};
 use twinvol_store::{Record, Set, SetOp};
 
@@ -324,8 +324,8 @@ impl Versions {
         let doubt = blocks_of(&std::mem::take(&mut self.log.progress_mut().doubt));
         self.edit(Set::Changed(self.volume()), SetOp::Union, doubt);
         self.assign(Set::Unsent, Set::Changed(self.volume()));
-        let new = self.new_generation(parents.clone(), Author::Alone);
-        let tip = self.begin_with(&Generation { id: new.id.renumbered(), ..new });
+        let new = self.new_stand_in(parents.clone(), Author::Alone);
+        let tip = self.begin_with(&new);
         if !marks_hold {
             self.log.progress_mut().base = tip.clone();
             self.log.progress_mut().base_before_promotion = Some(parents);

@@ -20,6 +20,11 @@ impl Node {
         (history.contains(self.tip(), tip), !history.common(self.tip(), tip).is_empty())
     }
 
+    /// Whether it has all of these writes, and no import has replaced their data since.
+    pub fn has_data_of(&self, tip: &Tip) -> bool {
+        self.parts.versions.has_data_of(tip)
+    }
+
     pub fn remembered_generations(&self) -> u64 {
         self.parts.versions.history().len() as u64
     }
