@@ -169,6 +169,21 @@ fn lvm_makes_the_volume_exclusive() {
     makes_the_volume_exclusive(script, "LVM");
 }
 
+/// To make these takes drivers that few kernels have. So `blkid` vouches for the RAID's superblocks.
+#[test]
+fn a_raid_member_or_bcachefs_makes_the_volume_exclusive() {
+    let put = |at: u64, hex: &str| {
+        let bytes = format!("bytes.fromhex('{hex}')");
+        format!("python3 -c \"import os; os.pwrite(os.open('$1', 1), {bytes}, {at})\"\n")
+    };
+    for sector in [0, 8] {
+        let superblock = format!("fc4e2ba901{}{sector:02x}", "00".repeat(139));
+        let script = put(sector * 512, &superblock) + "blkid -p $1 | grep -q linux_raid_member";
+        makes_the_volume_exclusive(&script, "md RAID");
+    }
+    makes_the_volume_exclusive(&put(4096 + 24, "c68573f666ce90a9d96a60cf803df7ef"), "bcachefs");
+}
+
 #[test]
 fn luks_makes_the_volume_exclusive() {
     for version in ["luks1", "luks2"] {

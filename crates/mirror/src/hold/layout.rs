@@ -1,4 +1,4 @@
-//! Recognising what only one host may use at a time: a file system, a partition table, LVM or LUKS.
+//! Recognising what only one host may use at a time: a file system, a partition table, LVM, LUKS or a member of a RAID.
 //!
 //! Each test asks for a structure, not just a magic number. The weakest, for an MBR, passes one block
 //! of random bytes in 2^44, and only the volume's first block is put to it.
@@ -9,7 +9,7 @@ use twinvol_store::{BLOCK_BYTES, Contents, offset_of, read_now};
 use crate::change::{Body, Span};
 
 /// The blocks that [`recognise`] looks at.
-pub(crate) const TELLING_BLOCKS: [u32; 2] = [0, 16];
+pub(crate) const TELLING_BLOCKS: [u32; 3] = [0, 1, 16];
 
 const SECTOR_BYTES: usize = 512;
 
@@ -54,6 +54,18 @@ fn is_mbr(data: &[u8]) -> bool {
 
 /// What a volume holds, if it has `data` in this block.
 pub(crate) fn recognise(block: u32, data: &[u8; BLOCK_BYTES]) -> Option<&'static str> {
+    // Its metadata 1.1 and 1.2 name the sector that they are in. The others lie at the end, behind a file system.
+    let sector = u64::from(block) * (BLOCK_BYTES / SECTOR_BYTES) as u64;
+    if has(data, 0, &[0xfc, 0x4e, 0x2b, 0xa9, 1, 0, 0, 0]) && has(data, 144, &sector.to_le_bytes())
+    {
+        return Some("a member of an md RAID");
+    }
+    if block == 1 {
+        let magics =
+            [0xc685_73f6_4e1a_45ca_8265_f57f_48ba_6d81, 0xc685_73f6_66ce_90a9_d96a_60cf_803d_f7ef];
+        let is_bcache = magics.into_iter().any(|it: u128| has(data, 24, &it.to_be_bytes()));
+        return is_bcache.then_some("a bcachefs file system or a bcache device");
+    }
     if block != 0 {
         let is_btrfs = has(data, 64, b"_BHRfS_M")
             && u64::from(le32(data, 48)) == twinvol_store::offset_of(block);
@@ -115,7 +127,7 @@ mod tests {
             data[510..512].copy_from_slice(&[0x55, 0xaa]);
             data[1024..1028].copy_from_slice(&0xf2f5_2010_u32.to_le_bytes());
             data[1080..1082].copy_from_slice(&[0x53, 0xef]);
-            assert_eq!(TELLING_BLOCKS.map(|block| recognise(block, &data)), [None; 2]);
+            assert_eq!(TELLING_BLOCKS.map(|block| recognise(block, &data)), [None; 3]);
         }
     }
 }

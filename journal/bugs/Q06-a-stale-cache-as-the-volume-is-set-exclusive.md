@@ -1,0 +1,27 @@
+# Q6: A stale ticket holds once the volume is set exclusive
+
+Status: fixed
+Found by: an independent tester.
+
+## How it showed
+
+A guest used a volume with no known layout, and was saved. Another program wrote, and `access=exclusive` was set. The guest then wrote with its old cache.
+
+## Cause
+
+While the volume was not exclusive, nothing recorded that another program had written.
+
+## Fix
+
+With `auto`, the first such write marks each other client as fenced. That bars nobody until a setting makes the volume exclusive. The mark is made once for each client, so two programs that write in turn do not save the memo for it.
+With `shared`, no client is remembered: a used ticket is void afterwards, and a count of writes shows which connections are stale. The program that wrote last stays, if it is connected.
+
+A process that was away from a `shared` volume still passes for a new one.
+
+A member of an md RAID, bcachefs and bcache now make a volume exclusive too (row 27 of the list). A first block that cannot be read still counts as no layout.
+
+**Cost:** a write to a volume that is not exclusive looks through the remembered clients.
+
+## Test
+
+`a_ticket_that_went_stale_before_the_volume_was_set_exclusive_is_void`, `a_connected_client_keeps_a_volume_that_is_set_exclusive_only_if_it_wrote_last`, `a_raid_member_or_bcachefs_makes_the_volume_exclusive`.
