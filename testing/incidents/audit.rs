@@ -241,11 +241,20 @@ fn a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it
 fn a_full_disk_stops_neither_sales_nor_decisions_and_the_log_catches_up_after_a_kill() {
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
+    // The store gives its spare room back some seconds after a load. So the log's disk is another, which stays full.
+    let logs_disk = Mount::in_memory(MIB);
     let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    pair.b.stop();
+    fs::copy(log_file(&pair.b), logs_disk.join("audit.log")).unwrap();
+    fs::remove_file(log_file(&pair.b)).unwrap();
+    std::os::unix::fs::symlink(logs_disk.join("audit.log"), log_file(&pair.b)).unwrap();
+    pair.b.start();
+    pair.wait_for("connected");
     // Trimmed blocks are room inside the store, which is all that sales then need.
     let mut record = Record::written(&pair.a, 0..5000);
     record.trim(&pair.a, 0..5000);
     disk.fill();
+    logs_disk.fill_by_writing();
     // Until the log has filled the file system's last block, and needs another.
     wait_until("the log cannot be written", || {
         pair.a.stop();
@@ -270,6 +279,7 @@ fn a_full_disk_stops_neither_sales_nor_decisions_and_the_log_catches_up_after_a_
     wait_for_problem(&pair.b, "audit.log");
     pair.assert_level(&record);
     disk.make_room();
+    logs_disk.make_room();
     assert_decisions(&settled(&pair.b));
     wait_until("the warning ends", || pair.b.status()["problems"] == json!([]));
 }
