@@ -65,6 +65,8 @@ pub(super) const BASES: NoteKey = NoteKey(0, 151);
 pub(super) const COVERS: NoteKey = NoteKey(0, 152);
 /// See `log/early.rs`.
 pub(super) const EARLY: NoteKey = NoteKey(0, 171);
+/// See `leases.rs`.
+pub(super) const LEASE: NoteKey = NoteKey(0, 190);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;

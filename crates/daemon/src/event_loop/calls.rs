@@ -22,13 +22,20 @@ const OPERATOR: ClientId = ClientId::MAX;
 pub(super) struct Calls {
     incoming: Receiver<Call>,
     next: u64,
+    /// One that came after its turn had gone stale.
+    held: Option<Call>,
     commands: HashMap<CommandId, Sender<Result<Answer, Refusal>>>,
     requests: HashMap<RequestId, Sender<Result<Reply, RequestError>>>,
 }
 
 impl Calls {
     pub(super) fn new(incoming: Receiver<Call>) -> Calls {
-        Calls { incoming, next: FIRST_CALL, commands: HashMap::new(), requests: HashMap::new() }
+        let (commands, requests) = Default::default();
+        Calls { incoming, next: FIRST_CALL, held: None, commands, requests }
+    }
+
+    pub(super) fn has_one_held(&self) -> bool {
+        self.held.is_some()
     }
 
     fn number(&mut self) -> u64 {
@@ -47,7 +54,14 @@ impl Calls {
 
 impl EventLoop {
     pub(super) fn take_calls(&mut self, now: Duration) {
+        if let Some(call) = self.calls.held.take() {
+            self.take_call(now, call);
+        }
         while let Ok(call) = self.calls.incoming.try_recv() {
+            if self.now() > self.node.turn_goes_stale_at(now) {
+                self.calls.held = Some(call);
+                return;
+            }
             self.take_call(now, call);
         }
     }

@@ -213,6 +213,11 @@ impl EventLoop {
             let began = self.now();
             let turn = turns.begin(began, self.waiter.is_crowded());
             let now = self.gather(began, turn).context(CANNOT_WAIT)?;
+            if self.node.is_turn_stale() || self.calls.has_one_held() {
+                trace::end_turn();
+                deadline = now;
+                continue;
+            }
             let disk_due = self.carry_out(now, turn);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
             trace::end_turn();
@@ -291,7 +296,9 @@ impl EventLoop {
         if self.stop.is_running() {
             self.disk.keep_touched_files(&mut self.node);
         }
-        self.link.receive(now, turn, &mut self.scratch, |event| self.node.handle(now, event));
+        self.link.receive(now, turn, &mut self.scratch, |event| {
+            self.node.handle_from_link(now, self.origin.elapsed(), event)
+        });
         self.node.handle(now, Event::LinkRead { by: self.now() });
         self.look_at_link(now);
         self.tend_disk(now);

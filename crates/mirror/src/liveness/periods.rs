@@ -86,6 +86,11 @@ impl Periods {
         (peers_patience / 4 * 3).max(Duration::from_millis(8)).min(self.late())
     }
 
+    /// An event is judged by a time that is at most this much too early. It is a small part of the grace.
+    pub(crate) fn longest_turn(self) -> Duration {
+        self.grace() / 8
+    }
+
     /// After its process has not run for this long, the peer has gone on without it.
     pub(crate) fn pause(self) -> Duration {
         self.silence()

@@ -16,6 +16,7 @@ impl Node {
             self.lose_link(LinkLoss::MeetAgain);
         }
         self.parts.versions.retune(config);
+        self.note_longer_leases();
         self.parts.hold.retune(&mut self.parts.versions);
         self.timers.next_heartbeat = self.parts.out.now;
         self.scrub.hurry();

@@ -84,12 +84,21 @@ impl Node {
         {
             self.lease.ask(out, length);
         }
-        if !self.patience.is_running_out {
+        if heartbeat_is_due && self.grant.until <= out.now + length {
+            self.parts.versions.note_longest_lease(length);
+        }
+        if !self.patience.is_running_out && self.parts.versions.may_grant_leases() {
             match self.memory.is_impatient {
                 true => self.grant.answer(out, length.min(self.impatience.left()), true),
                 false => self.grant.answer(out, length, heartbeat_is_due),
             }
         }
+    }
+
+    /// The settings or the disk are new. [`Self::renew_leases`] lowers that note, once the longer leases have run out.
+    pub(super) fn note_longer_leases(&mut self) {
+        let length = self.periods().lease().max(self.parts.versions.longest_lease());
+        self.parts.versions.note_longest_lease(length);
     }
 
     /// The link is about to be dropped.

@@ -125,6 +125,24 @@ impl Depot {
         self
     }
 
+    /// Both take these settings, and stay connected.
+    pub(crate) fn linked_with(mut self, config: &Config) -> Depot {
+        self.link += 1;
+        for node in &mut self.nodes {
+            node.retune(self.now, config);
+            node.handle(self.now, Event::LinkUp(self.link));
+        }
+        self.run(&mut |_, message| Some(message));
+        assert!(self.nodes.iter().all(|it| it.state() == twinvol_mirror::State::Connected));
+        self
+    }
+
+    pub(crate) fn restart(&mut self, side: Side, config: Config) {
+        let mut rng = fastrand::Rng::with_seed(self.link);
+        let entropy = Box::new(move || rng.u64(..));
+        self.nodes[side] = Node::open(&mut self.disks[side], config, None, entropy).unwrap();
+    }
+
     /// Three seconds pass.
     pub(crate) fn run(&mut self, link: Link) {
         for side in Side::BOTH.into_iter().cycle().take(600) {

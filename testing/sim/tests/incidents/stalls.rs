@@ -1,0 +1,78 @@
+//! Stalls within a turn, and restarts with other settings. A world has neither, so these nodes run without one.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Config, Event, Export, Reply, Request, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_store::{BLOCK_BYTES, Tuning};
+
+use crate::bare::{Depot, SALE};
+use crate::millis;
+
+/// Q18. B stands still after it has taken a turn's time, and then reads A's goodbye.
+#[test]
+fn a_node_that_stood_still_within_a_turn_looks_for_its_peer_before_it_reads() {
+    for stall in [millis(400), millis(550), millis(690)] {
+        let config =
+            Config { patience: Duration::ZERO, store: Tuning::tiny(), ..Config::default() };
+        let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&config);
+        // A has last heard B before that turn began, so it leaves within the stall.
+        let (mut unread, heard_at) = (Vec::new(), depot.now);
+        let mut keep_for_b = |from, message| {
+            unread.extend((from == A).then_some(message));
+            None
+        };
+        let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+        depot.nodes[A]
+            .handle(depot.now, Event::Request { id: 1, client: 1, sent_after: depot.now, request });
+        let mut began = depot.now;
+        while depot.reply.is_none() {
+            depot.now += millis(5);
+            depot.turn(A, depot.now, &mut keep_for_b);
+            if depot.now + stall <= heard_at + millis(720) {
+                began = depot.now;
+                depot.nodes[B].handle(began, Event::Heard(depot.link));
+                depot.turn(B, began, &mut |_, _| None);
+            }
+        }
+        let (link, node) = (depot.link, &mut depot.nodes[B]);
+        assert!(depot.now < began + config.link_timeout, "B was to stall for less than a pause");
+        node.handle_from_link(
+            began,
+            depot.now,
+            Event::Message { link, bytes: unread.pop().unwrap() },
+        );
+        node.handle_from_link(began, depot.now, Event::LinkDown(link));
+        node.handle(began, Event::LinkRead { by: depot.now });
+
+        let request = Request::Read { export: Export::Volume, offset: 0, length: 1 };
+        node.handle(depot.now, Event::Request { id: 2, client: 1, sent_after: depot.now, request });
+        node.handle(depot.now, Event::LinkRead { by: depot.now });
+        depot.reply = None;
+        for _ in 0..100 {
+            depot.now += millis(5);
+            depot.turn(B, depot.now, &mut |_, _| None);
+        }
+        assert_eq!(depot.reply, None, "it has answered without looking for its peer");
+        depot.meet(&mut |_, message| Some(message));
+        assert_eq!(depot.reply, Some(Reply::Data(vec![vec![SALE].into()])));
+    }
+}
+
+/// Q19.
+#[test]
+fn a_long_lease_outlasts_a_restart_with_a_shorter_link_timeout() {
+    let (patience, link_timeout) = (Duration::ZERO, Duration::from_secs(10));
+    let long = Config { patience, link_timeout, store: Tuning::tiny(), ..Config::impatient() };
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&long);
+    depot.restart(A, Config { patience, store: Tuning::tiny(), ..Config::impatient() });
+    let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+    depot.nodes[A]
+        .handle(depot.now, Event::Request { id: 1, client: 1, sent_after: depot.now, request });
+    for side in Side::BOTH.into_iter().cycle().take(1200) {
+        depot.now += millis(5);
+        depot.turn(side, depot.now, &mut |_, _| None);
+        assert!(depot.reply.is_none() || depot.nodes[B].state() != State::Connected);
+    }
+    assert!(depot.reply.is_some());
+}
