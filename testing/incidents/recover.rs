@@ -1,6 +1,7 @@
 //! `twinvol recover` on real nodes, and `settle` with its folder. The crate's own tests have the comparison.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde_json::Value;
@@ -143,4 +144,175 @@ fn a_missing_program_or_base_is_an_error_that_leaves_nothing_behind() {
 
     assert_eq!(recover(&pair.a, id, &case, &["--without-base"]).code, Some(1));
     assert_eq!(Vec::from_iter(listed(&case).iter().map(|it| it["key"]["ticket"].clone())), [3, 4]);
+}
+
+/// Each office gets a turn: `a` before the cut, and then `a` and `b` apart. `a` wins.
+fn diverge(size: u64, [base, winner, loser]: [&dyn Fn(&Office); 3]) -> (Pair, Office) {
+    let (pair, bytes) = (depot().cuttable().size_bytes(size).start(), 0..size);
+    let office_a = Office::found(&pair.a.uri(), &bytes);
+    let flush = || tool("sync", &["--file-system", text(&office_a.mount.join(""))]);
+    base(&office_a);
+    flush();
+    pair.separate();
+    winner(&office_a);
+    flush();
+    loser(&Office::open_part(&pair.b.uri(), &bytes));
+    (pair, office_a)
+}
+
+/// Each change as its kind, its ticket, and the reason for its conflict.
+fn brief(case: &Path) -> Vec<String> {
+    let brief = |it: &Value| {
+        let reason = it["reason"].as_str().unwrap_or_default();
+        format!("{} {} {reason}", it["change"], it["key"]["ticket"]).replace('"', "").trim().into()
+    };
+    listed(case).iter().map(brief).collect()
+}
+
+const SALES: &str = "CREATE TABLE sales (ticket TEXT PRIMARY KEY);";
+
+/// Q21. The till is killed at its first removal of a file, which would have been the commit, or at its second.
+#[test]
+fn a_commit_across_two_files_is_in_the_base_only_if_its_super_journal_is_gone() {
+    for (removal, is_committed) in [(1, false), (2, true)] {
+        let half_a_sale = |office: &Office| {
+            fs::create_dir(office.mount.join("till")).unwrap();
+            let audit = office.mount.join("till/audit.db");
+            sql(office, SALES);
+            tool("sqlite3", &[text(&audit), "CREATE TABLE events (ticket TEXT PRIMARY KEY)"]);
+            let sale = format!(
+                "ATTACH '{}' AS other; BEGIN; INSERT INTO events VALUES ('half'); INSERT INTO sales VALUES ('half'); COMMIT;",
+                text(&office.database())
+            );
+            let kill = format!("inject=?unlink,unlinkat:error=EIO:signal=KILL:when={removal}");
+            run(tied_command("strace").args([
+                "-o/dev/null",
+                "-e",
+                &kill,
+                "sqlite3",
+                text(&audit),
+                &sale,
+            ]));
+            assert!(office.mount.join("sales.db-journal").exists());
+        };
+        // Its SQLite finds the super-journal at the path that it names, as it would on its own server.
+        let standby = |office: &Office| sql(office, "INSERT INTO sales VALUES ('b')");
+        let (pair, office_a) = diverge(
+            SIZE,
+            [&half_a_sale, &|it| fs::write(it.mount.join("note"), "a").unwrap(), &standby],
+        );
+        pair.rejoin("diverged");
+        let (id, case) = (resolve(&pair), pair.scratch().join("case"));
+        sql(&office_a, "INSERT INTO sales VALUES ('a')");
+        tool("sqlite3", &[text(&office_a.mount.join("till/audit.db")), "SELECT * FROM events"]);
+        recover(&pair.a, &id, &case, &[]).ok();
+        assert_eq!(brief(&case), ["insert b"]);
+
+        let base = MountPoint(pair.scratch().join("base"));
+        pair.a.run("mount", &[&id, text(&base.0), "--base"]).ok();
+        let found = tool("sqlite3", &[text(&base.0.join("sales.db")), "SELECT * FROM sales"]);
+        assert_eq!(found.contains("half"), is_committed);
+        pair.a.run("unmount", &[text(&base.0)]).ok();
+    }
+}
+
+fn postgres(office: &Office, program: &str, arguments: &[&str], input: &str) -> Output {
+    let version = fs::read_dir("/usr/lib/postgresql").unwrap().next().unwrap().unwrap().path();
+    let script =
+        r#"printf '%s\n' "$0" | setpriv --reuid=postgres --regid=postgres --clear-groups "$@""#;
+    let mut command = tied_command("sh");
+    command.args(["-c", script, input]).arg(version.join("bin").join(program)).args(arguments);
+    run(command.env("PGDATA", office.mount.join("pg")).env("LC_ALL", "C").current_dir("/"))
+}
+
+/// Q22. PostgreSQL takes a failed read for the end of its log.
+#[test]
+fn a_bad_block_in_the_losers_log_is_an_error_and_not_a_shorter_list() {
+    let single =
+        |office: &Office, sql: &str| postgres(office, "postgres", &["--single", "postgres"], sql);
+    let found = |office: &Office| {
+        fs::set_permissions(office.mount.join(""), fs::Permissions::from_mode(0o777)).unwrap();
+        postgres(office, "initdb", &["--no-sync", "--wal-segsize=1"], "").ok();
+        single(office, "CREATE TABLE sales (ticket int PRIMARY KEY, note text)").ok();
+    };
+    let sell_and_crash = |office: &Office| {
+        let sale =
+            |it| format!("INSERT INTO sales VALUES ({it}, 'SALE-' || {it} || repeat('x', 900))\n");
+        let sales = String::from_iter((100..200).map(sale));
+        assert!(
+            !single(office, &(sales + "COPY (SELECT) TO PROGRAM 'kill -KILL $PPID'")).succeeded()
+        );
+    };
+    let note = |office: &Office| fs::write(office.mount.join("note"), "a").unwrap();
+    let (pair, _office_a) = diverge(128 * MIB, [&found, &note, &sell_and_crash]);
+    pair.b.stop();
+    for file in ["log", "blocks"].map(|it| data_dir(&pair.b).join(it)) {
+        let has_the_sale = |page: &[u8]| String::from_utf8_lossy(page).contains("SALE-150x");
+        pages(&file, has_the_sale).into_iter().for_each(|at| flip_bit(&file, at + 2000));
+    }
+    pair.b.start();
+    pair.rejoin("diverged");
+
+    let case = pair.scratch().join("case");
+    let refusal = pair.b.run("recover", &["b", "--postgres=pg", "--out", text(&case)]).refused();
+    assert_mentions(&refusal, "cannot read the loser: a read or a write of this version failed");
+    assert!(!case.exists());
+
+    let side = MountPoint(pair.scratch().join("side"));
+    pair.b.run("mount", &["b", text(&side.0)]).ok();
+    let mut logs = fs::read_dir(side.0.join("pg/pg_wal")).unwrap().map(|it| it.unwrap().path());
+    assert!(logs.any(|it| it.is_file() && fs::read(it).is_err()));
+    drop(logs);
+    assert_mentions(&pair.b.run("unmount", &[text(&side.0)]).refused(), "may be incomplete");
+    assert!(!side.0.join("pg").exists());
+}
+
+/// Q23.
+#[test]
+fn a_file_that_was_rotated_or_replaced_loses_no_row_to_the_sql() {
+    let rename = "mv sales.db old.db";
+    let anew = format!("sqlite3 sales.db \"{SALES} INSERT INTO sales VALUES ('late')\"");
+    let empty = "sqlite3 sales.db \"DELETE FROM sales WHERE ticket = 'old'\"";
+    let held = ["insert early", "delete old maybe_moved"];
+    let histories: [(&str, &str, &str, &[&str]); 5] = [
+        (&format!("{rename}; {anew}"), "", "on that too", &["insert late replaced"]),
+        (
+            &format!("{rename}; {anew}; gzip old.db"),
+            "",
+            "replaced",
+            &["insert late replaced", "delete old replaced"],
+        ),
+        (&format!("cp sales.db old.db; {empty}"), "", "made the database old.db", &held),
+        ("cp backup sales.db", "", "fewer commits", &["delete old replaced"]),
+        ("", &format!("{rename}; {anew}"), "as old.db", &["insert early replaced"]),
+    ];
+    for (at, (losers, winners, gap, changes)) in histories.into_iter().enumerate() {
+        let shell = |office: &Office, script: &str| {
+            tool(
+                "sh",
+                &["-ec", &format!("cd \"$0\"; date >note; {script}"), text(&office.mount.join(""))],
+            );
+        };
+        let base = |office: &Office| {
+            sql(office, SALES);
+            shell(office, "cp sales.db backup");
+            sql(office, "INSERT INTO sales VALUES ('old')");
+        };
+        let loser = |office: &Office| {
+            sql(office, "INSERT INTO sales VALUES ('early')");
+            shell(office, losers);
+        };
+        let (pair, _office_a) = diverge(SIZE, [&base, &|it| shell(it, winners), &loser]);
+        pair.rejoin("diverged");
+        let case = pair.scratch().join("case");
+        let output = recover(&pair.a, "b", &case, &[]);
+        assert_eq!(output.code, Some(1), "{output:?}");
+        assert_mentions(&output.stdout, gap);
+        assert_eq!(brief(&case), changes);
+        if at == 0 {
+            let case = pair.scratch().join("of-the-old");
+            pair.a.run("recover", &["b", "--sqlite=old.db", "--out", text(&case)]);
+            assert_eq!(brief(&case), ["insert early replaced"]);
+        }
+    }
 }

@@ -19,10 +19,12 @@ pub(crate) enum Conflict {
     ParentHeldBack,
     StillReferredTo,
     LongChain,
+    MaybeMoved,
     UnlikeKey,
     NoKey,
     LosersSchema,
     WinnersSchema,
+    Replaced,
     Internal,
     Unforeseen,
     Index,
@@ -40,6 +42,10 @@ impl Conflict {
             Conflict::ParentHeldBack => "it refers to a row that is in conflict, or is gone",
             Conflict::StillReferredTo => "a row that stays refers to it",
             Conflict::LongChain => "it may be part of a long chain of rows in conflict",
+            Conflict::MaybeMoved => {
+                "the loser may only have moved this row, to a place that gets no SQL"
+            }
+            Conflict::Replaced => "one side has another file, cluster or table under this name",
             Conflict::UnlikeKey => {
                 "a foreign key whose values only the database can compare may tie it to a row in conflict"
             }

@@ -53,7 +53,8 @@ pub(crate) fn compare(
 ) -> Result<Changes> {
     let mut readers = [versions[0].read()?, versions[1].read()?, versions[2].read()?];
     let (mut spool, mut ties) = (Spool::new(scratch)?, Ties::new(plan, scratch)?);
-    let mut conflicts = Vec::new();
+    let (mut conflicts, mut removals) = (Vec::new(), Vec::new());
+    let mut may_hide_rows = plan.may_hide_rows;
     loop {
         let heads = readers.each_ref().map(|it| it.line().map(split));
         let Some(key) = heads.iter().flatten().map(|it| it.0).min() else { break };
@@ -67,7 +68,13 @@ pub(crate) fn compare(
             let rows = Rows::decode(table, [base, loser, winner]);
             ties.note(&rows, is_change.then_some(conflicts.len()))?;
             if is_change {
-                conflicts.push(compared.obstacle_to(&rows).or(judge([base, loser, winner])));
+                let obstacle = compared.obstacle_to(&rows);
+                may_hide_rows |=
+                    rows.before.is_none() && obstacle.is_some_and(|it| it != Conflict::Internal);
+                removals.push(
+                    rows.after.is_none() || (rows.before.is_some() && compared.may_be_remade),
+                );
+                conflicts.push(obstacle.or(judge([base, loser, winner])));
                 spool.add(&Rows::line(table, [base, loser, winner]))?;
             }
         }
@@ -76,6 +83,10 @@ pub(crate) fn compare(
             reader.advance()?;
         }
         progress.count();
+    }
+    // Absence is no deletion: what a gap holds back or leaves out may be just these rows.
+    for (conflict, _) in conflicts.iter_mut().zip(removals).filter(|it| it.1 && may_hide_rows) {
+        conflict.get_or_insert(Conflict::MaybeMoved);
     }
     progress.begin("Following foreign keys", None);
     ties.spread(&mut conflicts)?;

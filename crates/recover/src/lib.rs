@@ -7,31 +7,36 @@
 //! winner -> the database's program -> sort -+
 //! ```
 //!
-//! Rows stream through files. Memory holds a few rows, and one byte for each change.
+//! Rows stream through files. Memory holds a few rows, and a few bytes for each change.
 //!
 //! | Module | What it is for |
 //! |---|---|
 //! | `engine` | SQLite and PostgreSQL: recovering, describing tables, listing rows, and their SQL |
 //! | `sandbox`, `scratch` | Running their programs without privileges, and a folder that is always removed |
+//! | `files`, `whereabouts`, `super_journal` | Finding the same database in each version, and letting it recover as at its real path |
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
 //! | `value`, `lines` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties` | Conflicts that come by way of another row |
+//! | `ties`, `moves` | Conflicts that come by way of another row |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
 pub mod case;
 mod change;
 mod compare;
 mod engine;
+mod files;
 mod lines;
+mod moves;
 mod output;
 mod plan;
 mod progress;
 mod sandbox;
 mod schema;
 mod scratch;
+pub mod super_journal;
 mod ties;
 mod value;
+mod whereabouts;
 
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -46,6 +51,7 @@ pub use self::progress::Progress;
 pub use self::sandbox::Isolation;
 use self::schema::Catalogue;
 pub use self::scratch::Scratch;
+use self::whereabouts::Whereabouts;
 
 /// Where a database is, inside each version.
 #[derive(Clone)]
@@ -68,6 +74,10 @@ pub struct Versions<'a> {
     pub base: Option<&'a Path>,
     pub loser: &'a Path,
     pub winner: &'a Path,
+    /// They are versions of one file system, and not copies of files, so an inode means the same in each.
+    pub share_inodes: bool,
+    /// Fails if any read or write of them has failed. A database may take that for the end of its log.
+    pub check: &'a dyn Fn() -> Result<()>,
 }
 
 pub struct Request<'a> {
@@ -83,24 +93,34 @@ const NAMES: [&str; 3] = ["the base", "the loser's version", "the winner's versi
 
 /// Fills the folder, and returns its record and its summary. After an error the folder is empty.
 pub fn recover(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
+    let check = request.versions.check;
+    // A failed read is the better explanation of any other error.
+    fill(request, folder).or_else(|error| check().and(Err(error)))
+}
+
+fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     let Request { database, versions, origin, isolation, scratch, progress } = request;
     let path = database.path().display();
     progress.begin("Recovering and checking the database", None);
     let roots = [versions.base, Some(versions.loser), Some(versions.winner)];
-    let opened =
-        side_by_side(|at| roots[at].map_or(Ok(None), |it| engine::open(database, it, isolation)))?;
+    let whereabouts = Whereabouts::find(database, &versions)?;
+    let opened = side_by_side(|at| match roots[at].zip(whereabouts.paths[at].as_ref()) {
+        Some((root, inside)) => engine::open(database, root, inside, isolation),
+        None => Ok(None),
+    })?;
     let (engine, loser) = opened[1].as_ref().with_context(|| {
         format!("the loser's version has no {path}; give the path from the top of the volume")
     })?;
     ensure!(loser.tables.iter().any(|it| !it.is_internal), "{path} has no tables on the loser");
     let nothing = Catalogue::default();
     let [base, _, winner] = opened.each_ref().map(|it| it.as_ref().map_or(&nothing, |it| &it.1));
-    let plan = Plan::new([versions.base.map(|_| base), Some(loser), Some(winner)]);
+    let plan = Plan::new([versions.base.map(|_| base), Some(loser), Some(winner)], whereabouts);
 
     progress.begin("Reading", Some("rows"));
     let rows = side_by_side(|at| sort_rows(opened[at].as_ref(), &plan, scratch, progress))?;
     progress.begin("Comparing", Some("rows"));
     let changes = compare::compare(&plan, rows, scratch, progress)?;
+    (versions.check)()?;
     progress.begin("Writing", Some("changes"));
     let found = output::Findings { origin, database, plan: &plan, changes: &changes, winner };
     output::write(found, engine.as_ref(), folder, progress)

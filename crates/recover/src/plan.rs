@@ -6,12 +6,16 @@ use crate::change::{Conflict, Rows};
 use crate::engine::Selection;
 use crate::schema::{Catalogue, Index, Table, Upkeep};
 use crate::value::Value;
+use crate::whereabouts::Whereabouts;
 
 pub(crate) struct Plan<'a> {
     pub(crate) tables: Vec<Compared<'a>>,
     pub(crate) has_base: bool,
     /// Those that hold whatever the rows show.
     pub(crate) gaps: Vec<String>,
+    /// A row that the loser lacks may be somewhere that is not compared, so no delete gets SQL.
+    pub(crate) may_hide_rows: bool,
+    pub(crate) new_neighbour: Option<String>,
 }
 
 pub(crate) struct Compared<'a> {
@@ -23,6 +27,8 @@ pub(crate) struct Compared<'a> {
     pub(crate) obstacle: Option<Conflict>,
     /// An index may know its rows by their rowids, or by triggers, so a delete and an insert are no update.
     pub(crate) is_indexed: bool,
+    /// The loser may have put its rows aside and begun again, so an update may be another row with the same key.
+    pub(crate) may_be_remade: bool,
 }
 
 impl Compared<'_> {
@@ -64,12 +70,17 @@ fn would_go_stale(index: &Index, base: Option<&Catalogue>, loser: &Catalogue) ->
 }
 
 impl<'a> Plan<'a> {
-    pub(crate) fn new(versions: [Option<&'a Catalogue>; 3]) -> Plan<'a> {
+    pub(crate) fn new(versions: [Option<&'a Catalogue>; 3], whereabouts: Whereabouts) -> Plan<'a> {
         let [base, Some(loser), Some(winner)] = versions else {
             unreachable!("only the base can be absent")
         };
         let found = versions.iter().flatten().flat_map(|it| it.gaps.iter().cloned());
-        let mut gaps = Vec::from_iter(BTreeSet::from_iter(found));
+        let Whereabouts { mut gaps, new_neighbour, .. } = whereabouts;
+        if base.is_some_and(|it| it.commits > loser.commits) && gaps.is_empty() {
+            gaps.push("The loser's file has had fewer commits than the base's, so another was copied over it.".into());
+        }
+        let is_another = !gaps.is_empty();
+        gaps.extend(BTreeSet::from_iter(found));
         if base.is_none() {
             gaps.push(
                 "There is no base, so the list has each row that the winner lacks or has otherwise. \
@@ -84,6 +95,8 @@ impl<'a> Plan<'a> {
         }
         let stale =
             Vec::from_iter(winner.indexes.iter().filter(|it| would_go_stale(it, base, loser)));
+        let is_made = |it: &&Table| base.is_some_and(|base| base.find(it).is_none());
+        let made = Vec::from_iter(loser.tables.iter().filter(is_made));
         let mut tables = Vec::new();
         for table in loser.tables.iter().filter(|it| !it.columns.is_empty()) {
             let (title, key) = (table.title(), table.key());
@@ -105,9 +118,27 @@ impl<'a> Plan<'a> {
                 )),
                 _ => {}
             }
+            let in_base = base.and_then(|it| it.find(table));
+            let is_replaced = in_base.is_some_and(|old| {
+                [Some(table), winner.find(table)]
+                    .iter()
+                    .flatten()
+                    .any(|it| it.identity != old.identity)
+            });
+            let has_lost_a_part =
+                in_base.is_some_and(|it| !it.partitions.is_subset(&table.partitions));
+            if has_lost_a_part {
+                gaps.push(format!(
+                    "{title}: the loser detached or dropped a partition. Its rows are listed as deletes, without SQL."
+                ));
+            }
+            let could_hold_it =
+                |other: &&Table| table.columns.iter().all(|it| other.column(&it.name).is_some());
+            let may_be_remade = has_lost_a_part || made.iter().any(could_hold_it);
             let obstacle = match (base.map(is_alike), is_alike(winner)) {
                 (None, _) => Some(Conflict::NoBase),
                 _ if table.is_internal => Some(Conflict::Internal),
+                _ if is_another || is_replaced => Some(Conflict::Replaced),
                 (Some(None | Some(false)), _) => Some(Conflict::LosersSchema),
                 (_, None | Some(false)) => Some(Conflict::WinnersSchema),
                 _ if winner.find(table).is_some_and(|it| it.is_unforeseen(winner)) => {
@@ -119,9 +150,10 @@ impl<'a> Plan<'a> {
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
             let mut indexes = winner.indexes.iter().filter(|it| it.upkeep != Upkeep::Rebuild);
             let is_indexed = indexes.any(|it| it.may_be_made_from(table));
-            tables.push(Compared { table, key, obstacle, is_indexed });
+            tables.push(Compared { table, key, obstacle, is_indexed, may_be_remade });
         }
-        Plan { tables, has_base: base.is_some(), gaps }
+        let may_hide_rows = !gaps.is_empty() || new_neighbour.is_some();
+        Plan { tables, has_base: base.is_some(), gaps, may_hide_rows, new_neighbour }
     }
 
     /// What to read of one version.

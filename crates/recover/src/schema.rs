@@ -1,5 +1,7 @@
 //! What one version's database says of its tables.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 
 use crate::value::{Value, printable};
@@ -10,6 +12,8 @@ pub(crate) struct Catalogue {
     pub(crate) indexes: Vec<Index>,
     /// What this version has that cannot be compared.
     pub(crate) gaps: Vec<String>,
+    /// SQLite's count of the commits to its file, which never falls.
+    pub(crate) commits: u32,
 }
 
 impl Catalogue {
@@ -64,6 +68,12 @@ pub(crate) struct Table {
     #[serde(default)]
     pub(crate) database: Option<String>,
     pub(crate) name: Name,
+    /// What PostgreSQL knows it by, whatever it is called: its cluster, timeline, database and oid.
+    #[serde(default)]
+    pub(crate) identity: String,
+    /// The oids of those that hold its rows.
+    #[serde(default)]
+    pub(crate) partitions: BTreeSet<u32>,
     /// Without those that are computed.
     pub(crate) columns: Vec<Column>,
     /// The primary key comes first. Indexes on expressions or on some rows are left out.

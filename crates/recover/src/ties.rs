@@ -13,15 +13,16 @@ use anyhow::{Context, Result};
 
 use crate::change::{Conflict, Rows};
 use crate::lines::{Lines, Sorter};
+use crate::moves::Moves;
 use crate::plan::Plan;
 use crate::schema::SpeltAlike;
 use crate::scratch::Scratch;
-use crate::value::{Row, Value};
+use crate::value::{Row, Value, loosely};
 
 /// Each pass follows at least one more link. Rows that each refer to the one before could need one each.
 const EXACT_PASSES: usize = 32;
 
-/// Each is about one value of some unique columns.
+/// Each is about one value of some columns.
 #[derive(Clone, Copy)]
 enum Topic {
     /// The winner has it, so the loser cannot add it.
@@ -32,13 +33,16 @@ enum Topic {
     Needed,
     /// The loser's removal of it waits, so the rows that went with it wait too.
     Stays,
+    /// It does not arrive in another table, so it must not leave its own.
+    Moved,
 }
 
-const CONFLICTS: [Conflict; 4] = [
+const CONFLICTS: [Conflict; 5] = [
     Conflict::ValueTaken,
     Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
     Conflict::ParentHeldBack,
+    Conflict::MaybeMoved,
 ];
 
 /// Causes sort before dependants.
@@ -66,22 +70,6 @@ struct Held {
     loose: Option<String>,
     /// The topic of the whole set, for such a value without a `loose` one, and for its possible parents.
     any: Option<String>,
-}
-
-fn loosely(value: &Value) -> Vec<u8> {
-    let text = String::from_utf8_lossy(value.bytes()).trim_end_matches(' ').to_lowercase();
-    match value {
-        Value::Blob(bytes) => bytes.clone(),
-        Value::Number(_) if text.contains('e') => match text.parse::<f64>() {
-            Ok(it) if it.fract() == 0.0 => format!("{it:.0}").into(),
-            _ => text.into(),
-        },
-        Value::Number(_) if text == "-0.0" => "0".into(),
-        Value::Number(_) if text.contains('.') => {
-            text.trim_end_matches('0').trim_end_matches('.').into()
-        }
-        _ => text.into(),
-    }
 }
 
 impl Holder {
@@ -114,6 +102,7 @@ struct TableTies {
     /// Its unique sets, but for a key of integers that nothing refers to.
     provides: Vec<Holder>,
     needs: Vec<Holder>,
+    moves: Moves,
 }
 
 pub(crate) struct Ties {
@@ -123,7 +112,9 @@ pub(crate) struct Ties {
 
 impl Ties {
     pub(crate) fn new(plan: &Plan<'_>, scratch: &Scratch) -> Result<Ties> {
-        let mut tables = Vec::from_iter(plan.tables.iter().map(|_| TableTies::default()));
+        let moves = Moves::all(plan).into_iter();
+        let mut tables =
+            Vec::from_iter(moves.map(|moves| TableTies { moves, ..TableTies::default() }));
         let (mut referred_to, mut met_by_any) = (BTreeSet::new(), BTreeSet::new());
         for (child, ties) in plan.tables.iter().map(|it| it.table).zip(&mut tables) {
             let holders = child.references.iter().filter_map(|reference| {
@@ -202,6 +193,13 @@ impl Ties {
             if after != before && change.is_some() {
                 add(Topic::Absent, &after, DEPENDANT, change)?;
                 add(Topic::Stays, &before, DEPENDANT, change)?;
+            }
+        }
+        if change.is_some() {
+            let held = |hash| Held { exact: String::new(), loose: Some(hash), any: None };
+            add(Topic::Moved, &ties.moves.departure(rows).map(held), DEPENDANT, change)?;
+            for arrival in ties.moves.arrivals(rows) {
+                add(Topic::Moved, &Some(held(arrival)), CAUSE, change)?;
             }
         }
         Ok(())

@@ -71,6 +71,23 @@ pub(crate) fn decode(line: &[u8]) -> Row {
     line.split(|&it| it == b'\t').filter_map(<[u8]>::split_first).map(value).collect()
 }
 
+/// The same for any case, trailing spaces or form of a number.
+pub(crate) fn loosely(value: &Value) -> Vec<u8> {
+    let text = String::from_utf8_lossy(value.bytes()).trim_end_matches(' ').to_lowercase();
+    match value {
+        Value::Blob(bytes) => bytes.clone(),
+        Value::Number(_) if text.contains('e') => match text.parse::<f64>() {
+            Ok(it) if it.fract() == 0.0 => format!("{it:.0}").into(),
+            _ => text.into(),
+        },
+        Value::Number(_) if text == "-0.0" => "0".into(),
+        Value::Number(_) if text.contains('.') => {
+            text.trim_end_matches('0').trim_end_matches('.').into()
+        }
+        _ => text.into(),
+    }
+}
+
 /// Fit for a terminal.
 pub(crate) fn printable(text: &str) -> String {
     let shown = |it: char| if it.is_control() { it.escape_default().collect() } else { it.into() };

@@ -119,7 +119,13 @@ impl Split {
         let [base, loser, winner] = ["base", "loser", "winner"].map(|it| self.path(it));
         let request = Request {
             database: &self.database,
-            versions: Versions { base: has_base.then_some(&base), loser: &loser, winner: &winner },
+            versions: Versions {
+                base: has_base.then_some(&base),
+                loser: &loser,
+                winner: &winner,
+                share_inodes: false,
+                check: &|| Ok(()),
+            },
             origin: Origin::default(),
             isolation: Isolation::Full,
             scratch: &Scratch::new().unwrap(),
@@ -872,4 +878,79 @@ fn a_case_that_is_not_as_it_was_written_is_refused() {
     assert_mentions(&complaint(), "changes.json is missing, or has changed");
     fs::remove_file(split.path("case/case.json")).unwrap();
     assert_mentions(&complaint(), "has no case.json");
+}
+
+/// Q23.
+#[test]
+fn a_partition_that_was_detached_or_dropped_and_a_table_that_was_made_again_lose_no_row() {
+    let parted = |name: &str| {
+        format!(
+            "CREATE TABLE {name} (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE {name}_old PARTITION OF {name} FOR VALUES FROM (0) TO (10);
+            CREATE TABLE {name}_new PARTITION OF {name} FOR VALUES FROM (10) TO (20); INSERT INTO {name} VALUES (1);"
+        )
+    };
+    let day = "CREATE TABLE day (id int PRIMARY KEY, fare int);";
+    let split = Split::postgres(
+        &format!("{} {} {day} INSERT INTO day VALUES (1, 5), (2, 5);", parted("sales"), parted("taps")),
+        &format!(
+            "ALTER TABLE sales DETACH PARTITION sales_old; INSERT INTO sales VALUES (11); DROP TABLE taps_old;
+            DROP TABLE day; {day} INSERT INTO day VALUES (1, 9);"
+        ),
+        "",
+    );
+    assert_eq!(split.recover().gaps.len(), 4);
+    let expected = [
+        "day update 1 replaced",
+        "day delete 2 replaced",
+        "sales delete 1 maybe_moved",
+        "sales insert 11",
+        "sales_old insert 1 losers_schema",
+        "taps delete 1 maybe_moved",
+    ];
+    assert_eq!(split.list(), expected);
+}
+
+/// Q23.
+#[test]
+fn a_row_stays_unless_it_arrives_where_the_loser_moved_it() {
+    let sales = "CREATE TABLE sales (id INTEGER PRIMARY KEY, receipt);";
+    let base = format!(
+        "{sales} INSERT INTO sales VALUES (1, 'r1'), (2, 'r2');
+        CREATE TABLE keyless (what); CREATE TABLE kept (id INTEGER PRIMARY KEY, receipt, day);"
+    );
+    let histories: [(&str, usize, &[&str]); 3] = [
+        (
+            &format!(
+                "ALTER TABLE sales RENAME TO old; {sales} INSERT INTO sales VALUES (1, 'r3');"
+            ),
+            1,
+            &[
+                "old insert 1 losers_schema",
+                "old insert 2 losers_schema",
+                "sales update 1 maybe_moved",
+                "sales delete 2 maybe_moved",
+            ],
+        ),
+        (
+            "INSERT INTO keyless VALUES ('was r1'); DELETE FROM sales WHERE id = 1;",
+            1,
+            &["keyless insert was r1 no_key", "sales delete 1 maybe_moved"],
+        ),
+        (
+            "INSERT INTO kept SELECT NULL, receipt, 'monday' FROM sales; DELETE FROM sales;",
+            0,
+            &[
+                "kept insert 1 key_used_by_both",
+                "kept insert 2",
+                "sales delete 1 maybe_moved",
+                "sales delete 2",
+            ],
+        ),
+    ];
+    for (loser, gaps, expected) in histories {
+        let split = Split::sqlite(&base, loser, "INSERT INTO kept VALUES (1, 'r0', 'sunday');");
+        assert_eq!(split.recover().gaps.len(), gaps);
+        assert_eq!(split.list(), expected);
+    }
 }

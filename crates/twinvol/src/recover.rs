@@ -66,15 +66,27 @@ pub(super) fn recover(args: &Recover) -> Result<()> {
     let origin = Origin { base: base.map(|it| it.to_string()), ..origin };
 
     let (folder, scratch) = (Folder::new(&args.out)?, Scratch::new()?);
-    let mount = |name: &str, subject| {
+    let mount = |name: &'static str, subject| {
         let (overlay, point) = (Overlay::open(&directory, subject)?, scratch.folder(name)?);
         let mounted =
             mount::only_place(&overlay, args.partition).and_then(|it| overlay.mount(&it, &point));
-        mounted.map(|()| point).with_context(|| format!("cannot read the {name}"))
+        overlay.check().and(mounted).with_context(|| format!("cannot read the {name}"))?;
+        anyhow::Ok((point, name, overlay))
     };
     let (loser, winner) = (mount("loser", loser)?, mount("winner", winner)?);
     let base = base.map(|id| mount("base", Subject::Copy(id))).transpose()?;
-    let versions = Versions { base: base.as_deref(), loser: &loser, winner: &winner };
+    let check = || {
+        [&loser, &winner].into_iter().chain(&base).try_for_each(|(_, name, overlay)| {
+            overlay.check().with_context(|| format!("cannot read the {name}"))
+        })
+    };
+    let versions = Versions {
+        base: base.as_ref().map(|it| it.0.as_path()),
+        loser: &loser.0,
+        winner: &winner.0,
+        share_inodes: true,
+        check: &check,
+    };
     let (case, summary) = showing_progress(|progress| {
         let request = Request {
             database: &database,

@@ -55,13 +55,14 @@ pub(crate) trait Engine: Send + Sync {
 pub(crate) fn open(
     database: &Database,
     root: &Path,
+    inside: &Path,
     isolation: Isolation,
 ) -> Result<Option<(Box<dyn Engine>, Catalogue)>> {
-    let Some(path) = sandbox::enter(root, database.path())? else { return Ok(None) };
-    let shown = database.path().display().to_string();
+    let Some(path) = sandbox::enter(root, inside)? else { return Ok(None) };
+    let shown = inside.display().to_string();
     Ok(Some(match database {
         Database::Sqlite(_) => {
-            let (engine, catalogue) = sqlite::Sqlite::open(isolation, path, &shown)?;
+            let (engine, catalogue) = sqlite::Sqlite::open(isolation, root, path, &shown)?;
             (Box::new(engine), catalogue)
         }
         Database::Postgres(_, only) => {

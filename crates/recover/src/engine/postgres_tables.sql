@@ -17,6 +17,10 @@ WITH names AS (
 )
 SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_build_object(
     'name', names.name,
+    'identity', concat_ws('/',
+        (SELECT system_identifier FROM pg_control_system()), (SELECT timeline_id FROM pg_control_checkpoint()),
+        (SELECT oid FROM pg_database WHERE datname = current_database()), t.oid),
+    'partitions', ARRAY(SELECT relid::oid::int8 FROM pg_partition_tree(t.oid) WHERE isleaf AND level > 0),
     'is_partitioned', t.relkind = 'p',
     'is_internal', n.nspname = 'pg_catalog',
     'has_primary_key', EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisprimary),

@@ -1,13 +1,17 @@
 //! SQLite, through `sqlite3`. Opening the file replays its log, or rolls back its journal.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted, sqlite_indexes};
 use crate::sandbox::{self, Isolation};
 use crate::schema::{Catalogue, Column, Name, Table, Trigger, Upkeep};
+use crate::super_journal::{self, Outcome};
 use crate::value::{Value, printable};
 
 const TABLES: &str = include_str!("sqlite_tables.sql");
@@ -29,18 +33,20 @@ pub(super) struct Sqlite {
 impl Sqlite {
     pub(super) fn open(
         isolation: Isolation,
+        root: &Path,
         file: PathBuf,
         shown: &str,
     ) -> Result<(Sqlite, Catalogue)> {
         ensure!(file.is_file(), "{shown} is not a file; for PostgreSQL's folder, say --postgres");
         let program = sandbox::find_program("sqlite3", &[]);
         let program = program.context("there is no sqlite3; install it")?;
+        let beside =
+            |ending: &str| PathBuf::from(OsString::from_iter([file.as_os_str(), ending.as_ref()]));
         for ending in ["-wal", "-shm", "-journal"] {
-            let mut beside = file.clone().into_os_string();
-            beside.push(ending);
-            let is_link = sandbox::hand_over(beside.as_ref())?.is_some_and(|it| it.is_symlink());
+            let is_link = sandbox::hand_over(&beside(ending))?.is_some_and(|it| it.is_symlink());
             ensure!(!is_link, "{shown}{ending} is a symbolic link, so its sales cannot be read");
         }
+        let last_commit = super_journal::decide(root, &beside("-journal"))?;
         let mut sqlite = Sqlite { isolation, program, file, encoding: Encoding::Utf8 };
         let found = sqlite.ask(&format!("PRAGMA encoding;\n{TABLES}"));
         let found = found.with_context(|| format!("{shown} will not recover"))?;
@@ -49,7 +55,15 @@ impl Sqlite {
             sqlite.encoding = Encoding::Utf16 { is_big_endian: encoding.ends_with("be") };
         }
         let tables = tables.iter().map(|it| serde_json::from_str(it)).collect::<Result<_, _>>()?;
-        let mut catalogue = Catalogue { tables, ..Catalogue::default() };
+        let mut catalogue =
+            Catalogue { tables, commits: sqlite.commits()?, ..Catalogue::default() };
+        if last_commit == Some(Outcome::Unknown) {
+            catalogue.gaps.push(
+                "A transaction across several files was under way, and its main file is not on this \
+                 file system. It counts as rolled back."
+                    .into(),
+            );
+        }
         // It fails by itself if an index needs one of the application's own functions.
         match sqlite.ask("PRAGMA ignore_check_constraints = on; PRAGMA quick_check(3);") {
             Ok(verdict) if verdict == ["ok"] => {}
@@ -61,6 +75,13 @@ impl Sqlite {
         }
         sqlite_indexes::describe(&sqlite, &mut catalogue)?;
         Ok((sqlite, catalogue))
+    }
+
+    /// From the file's header. An empty file has none.
+    fn commits(&self) -> Result<u32> {
+        let mut counter = [0; 4];
+        File::open(&self.file)?.read_at(&mut counter, 24)?;
+        Ok(u32::from_be_bytes(counter))
     }
 
     fn run(&self, script: &str, each_line: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {

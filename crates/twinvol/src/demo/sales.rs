@@ -54,7 +54,13 @@ pub(super) fn recover(versions: [&Uri; 3], origin: Origin, case: &Path) -> Resul
     let [base, loser, winner] = [folder("base", 0)?, folder("loser", 1)?, folder("winner", 2)?];
     let request = Request {
         database: &Database::Sqlite(FILE.into()),
-        versions: Versions { base: Some(&base), loser: &loser, winner: &winner },
+        versions: Versions {
+            base: Some(&base),
+            loser: &loser,
+            winner: &winner,
+            share_inodes: false,
+            check: &|| Ok(()),
+        },
         origin,
         isolation: Isolation::UserOnly,
         scratch: &scratch,

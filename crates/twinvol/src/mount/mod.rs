@@ -1,5 +1,6 @@
 //! `twinvol mount` and `unmount`: any version but the live one, as a file system.
 
+mod failures;
 pub(crate) mod overlay;
 pub(crate) mod readings;
 
@@ -15,7 +16,9 @@ use twinvol_admin::report::{CopyReport, Report};
 use twinvol_host::directory::Directory;
 use twinvol_host::units::blocks;
 use twinvol_mirror::{Refusal, State};
+use twinvol_recover::super_journal::{self, Outcome};
 
+use self::failures::Failures;
 use self::overlay::{Overlay, Place};
 use crate::args::{Node, copy_id};
 use crate::snapshots::{self, Named};
@@ -80,12 +83,42 @@ pub(super) fn mount(Mount { node, version, path, partition, base }: &Mount) -> R
         readings::note_mount(&directory, fingerprint, side, &report.copies)?;
     }
     fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
-    overlay.mount(&place, path).inspect_err(|_| drop(is_new.then(|| fs::remove_dir(path))))?;
+    let mounted = overlay.mount(&place, path);
+    // The file system's own journal may have been replayed only in part.
+    let checked = overlay.check();
+    if mounted.is_ok() && checked.is_err() {
+        twinvol_runner::unmount(&std::path::absolute(path)?.to_string_lossy())?;
+    }
+    checked.and(mounted).inspect_err(|_| drop(is_new.then(|| fs::remove_dir(path))))?;
+    decide_transactions(path);
     say!(
         "Mounted {version} on {}. Whatever is written there goes with `twinvol unmount`.",
         path.display()
     );
     Ok(())
+}
+
+/// So that SQLite recovers here as it would at the real path.
+fn decide_transactions(root: &Path) {
+    match super_journal::decide_all(root) {
+        Ok(decided) => {
+            for (journal, outcome) in decided {
+                let outcome = match outcome {
+                    Outcome::Committed => "it was committed",
+                    Outcome::RolledBack => "it was not committed, and SQLite will roll it back",
+                    Outcome::Unknown => {
+                        "its main file is not here, so it may have been committed, but SQLite will roll it back"
+                    }
+                };
+                eprintln!(
+                    "{journal:?} is of a transaction across several SQLite files: {outcome}."
+                );
+            }
+        }
+        Err(error) => eprintln!(
+            "A transaction across several SQLite files may look committed here though it was not: {error:#}"
+        ),
+    }
 }
 
 /// The node whose volume it is, if it can still gain writes.
@@ -203,8 +236,17 @@ pub(crate) fn only_place(overlay: &Overlay, partition: Option<u32>) -> Result<Pl
 
 pub(super) fn unmount(path: &Path) -> Result<()> {
     let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    ensure!(overlay::is_under(&path), "`twinvol mount` has mounted nothing on {}", path.display());
+    let overlay = overlay::under(&path)
+        .with_context(|| format!("`twinvol mount` has mounted nothing on {}", path.display()))?;
+    let failures = Failures::find(&overlay);
+    // Before the unmount's own requests, which nobody reads.
+    let checked = failures.as_ref().map_or(Ok(()), Failures::check);
     twinvol_runner::unmount(&path.to_string_lossy())?;
     say!("Unmounted {}.", path.display());
-    Ok(())
+    if failures.is_none() {
+        eprintln!(
+            "Nothing shows whether all its reads succeeded, since its overlay's programs were not found."
+        );
+    }
+    checked.context("what was read there may be incomplete")
 }

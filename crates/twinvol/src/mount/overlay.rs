@@ -4,7 +4,7 @@
 //! programs end, and the node lets the version go, when this command has ended and nothing on it is mounted.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, Write};
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
@@ -21,7 +21,9 @@ use twinvol_host::directory::Directory;
 use twinvol_runner::tool;
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
-/// By this name a loop device is known to be one of ours.
+use super::failures::Failures;
+
+/// By this name a loop device is known to be one of ours. The rest of its name tells it from the others.
 const FILE_NAME: &str = "twinvol-overlay";
 
 /// `mount -o loop` would first look at every loop device, and wait for any that hangs. A device that is
@@ -32,7 +34,10 @@ device=$(losetup --find --show --offset "$1" --sizelimit "$2" "$0")
 trap 'losetup --detach "$device"' EXIT
 mount --no-canonicalize -t "$3" -o "$4" "$device" "$5""#;
 
-pub(crate) struct Overlay(File);
+pub(crate) struct Overlay {
+    file: File,
+    failures: Failures,
+}
 
 /// Where a file system may be.
 #[derive(PartialEq, Eq)]
@@ -63,38 +68,45 @@ impl Overlay {
         let mut private = tempfile::Builder::new();
         let point =
             private.prefix("twinvol-").permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
-        let path = point.path().join(FILE_NAME);
-        let mut complaints = tempfile::tempfile()?;
+        let name =
+            format!("{FILE_NAME}-{}", point.path().file_name().unwrap_or_default().display());
+        let (path, failures) = (point.path().join(&name), Failures::new(&name)?);
         let mut fuse = Command::new("nbdfuse");
         fuse.arg(&path).args(["--command", "nbdkit", "--single", "--filter=cow", "nbd"]);
         fuse.arg(format!("socket-fd={}", socket.as_raw_fd()));
         // They outlive this command, and its terminal.
-        fuse.stdin(Stdio::null()).stdout(Stdio::null()).stderr(complaints.try_clone()?);
+        fuse.stdin(Stdio::null()).stdout(Stdio::null()).stderr(failures.sink()?);
         let fuse = fuse.current_dir("/").process_group(0).spawn();
         let mut fuse = fuse.context("cannot run nbdfuse; install libnbd-bin")?;
         while !path.exists() {
             if fuse.try_wait()?.is_some() {
-                let mut text = String::new();
-                complaints.rewind()?;
-                complaints.read_to_string(&mut text)?;
-                bail!("cannot make the overlay: {text}");
+                bail!("cannot make the overlay: {}", failures.text()?);
             }
             std::thread::sleep(Duration::from_millis(5));
         }
         let file = File::open(&path);
         rustix::mount::unmount(point.path(), UnmountFlags::DETACH)?;
-        Ok(Overlay(file?))
+        failures.forget()?;
+        Ok(Overlay { file: file?, failures })
+    }
+
+    /// Fails if any read or write has failed, whatever the file system and its readers made of that.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.failures.check()?;
+        // This asks nbdfuse, which can note no failure once it has been killed.
+        rustix::fs::fstatfs(&self.file).context("the overlay's nbdfuse has ended")?;
+        Ok(())
     }
 
     fn file(&self) -> PathBuf {
         // In a namespace of its own, this process may have another number than /proc gives it.
         let process = fs::canonicalize("/proc/self").unwrap_or_default();
-        process.join(format!("fd/{}", self.0.as_raw_fd()))
+        process.join(format!("fd/{}", self.file.as_raw_fd()))
     }
 
     /// All, or only that partition.
     pub(crate) fn places(&self, wanted: Option<u32>) -> Result<Vec<Place>> {
-        let file = &self.0;
+        let file = &self.file;
         let size_bytes = file.metadata()?.len();
         let table = partitions::read(size_bytes, &mut |block| {
             let mut data = vec![0; BLOCK_BYTES];
@@ -147,11 +159,12 @@ fn text(path: &Path) -> Result<&str> {
     path.to_str().ok_or_else(|| anyhow!("{} is not UTF-8; use another path", path.display()))
 }
 
-/// Whether what is mounted there is on an overlay. It may be dead, so it is not looked at.
-pub(super) fn is_under(point: &Path) -> bool {
+/// The name of the overlay under what is mounted there, if it is on one. It may be dead, so it is not looked at.
+pub(super) fn under(point: &Path) -> Option<String> {
     let device = || tool::run("findmnt", ["-n", "-o", "SOURCE", "--mountpoint", text(point)?]);
     let file = |all: String| {
         tool::run("losetup", ["-n", "-O", "BACK-FILE", all.lines().last().unwrap_or("-")])
     };
-    device().and_then(file).is_ok_and(|file| file.contains(FILE_NAME))
+    let file = device().and_then(file).ok()?;
+    file[file.rfind(FILE_NAME)?..].split_whitespace().next().map(String::from)
 }

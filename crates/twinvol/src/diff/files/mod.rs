@@ -116,6 +116,8 @@ pub(crate) fn diff(directory: &Directory, partition: Option<u32>, json: bool) ->
             list.files.extend(changes[side].iter().map(|it| describe(it, place, is_common(it))));
         }
     }
+    // A file system that cannot be read looks like none.
+    overlays.iter().chain(&overlay_of_base).try_for_each(Overlay::check)?;
     let mut output = BufWriter::new(io::stdout().lock());
     match json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&Files { sides: files })?)?,
@@ -148,7 +150,8 @@ fn read_trees<'a>(
     thread::scope(|scope| {
         let readers = Vec::from_iter(versions.map(|(name, written, overlay)| {
             scope.spawn(move || {
-                read_tree(written, overlay, place).with_context(|| format!("on {name}"))
+                let tree = read_tree(written, overlay, place);
+                overlay.check().and(tree).with_context(|| format!("on {name}"))
             })
         }));
         readers.into_iter().map(|it| it.join().expect("it does not panic")).collect()
