@@ -15,7 +15,7 @@ None of the rejected options was built, so they have no figures.
 | As whom | `nobody`, after changing the files' owner on the overlay | As `postgres`, it could open the live files and socket, which no network namespace hides |
 | Where rows are compared | Lines through `sort`, and one merge for both databases | A join needs all three versions in one server. `ORDER BY` depends on collations, and spills into a volume that may be full |
 | Cleaning up | A shell that waits for the end of a pipe, so it also works after SIGKILL | A private mount namespace copies the service's mount, and can keep its device in use |
-| The order of statements | Triggers and foreign keys off, all removals, all additions, and then a count of dangling rows | Sorting tables by foreign keys fails on cycles and swapped unique values. Triggers would repeat what the list already has |
+| The order of statements | Triggers and foreign keys off, all removals, all additions, and then [a check of the rows that were touched](recover-trial.md) | Sorting tables by foreign keys fails on cycles and swapped unique values. Triggers would repeat what the list already has |
 | A table without a key | Whole rows, as a named gap | SQLite's `rowid` changes with `VACUUM`. And an insert without a key could apply twice |
 | A list with gaps | Written, with exit status 1 | An error would let one log table hide all sales |
 

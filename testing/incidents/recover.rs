@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde_json::Value;
-use twinvol_rig::{Node, Output, Pair, run, tied_command};
+use twinvol_rig::{Node, Output, Pair, Side, run, tied_command, wait_until};
 
 use crate::support::*;
 
@@ -315,4 +315,88 @@ fn a_file_that_was_rotated_or_replaced_loses_no_row_to_the_sql() {
             assert_eq!(brief(&case), ["insert early replaced"]);
         }
     }
+}
+
+/// Q27. The base has the same id before `resolve` and after it, and on both nodes.
+#[test]
+fn sales_that_an_early_list_put_back_are_not_put_back_again() {
+    let sell = |ticket: &'static str| {
+        move |it: &Office| sql(it, &format!("INSERT INTO sales VALUES ('{ticket}')"))
+    };
+    let (pair, office_a) = diverge(SIZE, [&|it| sql(it, SALES), &sell("a"), &sell("first")]);
+    pair.rejoin("diverged");
+    let [early, late] = ["early", "late"].map(|it| pair.scratch().join(it));
+    let apply = |case: &Path| {
+        tool(
+            "sqlite3",
+            &[text(&office_a.database()), &format!(".read '{}/changes.sql'", text(case))],
+        )
+    };
+    recover(&pair.b, "b", &early, &[]).ok();
+    apply(&early);
+    sql(&office_a, "DELETE FROM sales");
+    sell("second")(&Office::open_part(&pair.b.uri(), &(0..SIZE)));
+    assert_mentions(&recover(&pair.a, &resolve(&pair), &late, &[]).ok(), "has put back 1 of them");
+    apply(&late);
+    assert_eq!(tool("sqlite3", &[text(&office_a.database()), "SELECT * FROM sales"]), "second\n");
+}
+
+/// Q20. The backup has a sale that was voided before the cut.
+#[test]
+fn an_import_on_either_side_gets_no_sql_that_revives_a_voided_sale() {
+    for importer in Side::BOTH {
+        let (pair, bytes) = (depot().cuttable().size_bytes(SIZE).start(), 0..SIZE);
+        let (image, case) = (pair.scratch().join("backup.img"), pair.scratch().join("case"));
+        sql(
+            &Office::found(&pair.a.uri(), &bytes),
+            &format!("{SALES} INSERT INTO sales VALUES ('void')"),
+        );
+        pair.a.run("export", &[text(&image)]).ok();
+        sql(&Office::open_part(&pair.a.uri(), &bytes), "DELETE FROM sales");
+        pair.separate();
+        pair.node(importer).run("import", &[text(&image), "--yes"]).ok();
+        for (node, ticket) in [(&pair.a, "a"), (&pair.b, "b")] {
+            sql(
+                &Office::open_part(&node.uri(), &bytes),
+                &format!("INSERT INTO sales VALUES ('{ticket}')"),
+            );
+        }
+        pair.rejoin("diverged");
+        pair.a.run("resolve", &["--winner", "a", "--disconnect-clients", "--yes"]).ok();
+        pair.wait_for("connected");
+        for copy in divergence_copies(&pair.a) {
+            let refusal = recover(&pair.a, copy_id(&copy), &case, &[]).refused();
+            ["a restore", "--without-base"].iter().for_each(|it| assert_mentions(&refusal, it));
+        }
+    }
+}
+
+#[test]
+fn settle_says_and_logs_that_its_evidence_has_gaps_or_its_copy_unreadable_blocks() {
+    let loser = |office: &Office| {
+        sql(office, "CREATE TABLE made (id PRIMARY KEY)");
+        fs::write(office.mount.join("scan"), [b'#'; 4096]).unwrap();
+    };
+    let (pair, office_a) = diverge(
+        SIZE,
+        [&|it| sql(it, SALES), &|it| sql(it, "INSERT INTO sales VALUES ('a')"), &loser],
+    );
+    pair.rejoin("diverged");
+    let (id, case) = (resolve(&pair), pair.scratch().join("case"));
+    assert_eq!(recover(&pair.a, &id, &case, &[]).code, Some(1));
+    let settle = |evidence: &Path, flaw: &str| {
+        assert_mentions(&pair.b.run("settle", &[&id, "--evidence", text(evidence)]).stderr, flaw);
+        assert_mentions(&pair.b.run("audit", &[]).ok(), &format!("incomplete, {flaw}: "));
+    };
+    settle(&case, "1 gap(s)");
+
+    drop(office_a);
+    pair.nodes().iter().for_each(|it| it.stop());
+    for file in ["log", "blocks"].map(|it| data_dir(&pair.b).join(it)) {
+        pages(&file, |it| it == [b'#'; 4096]).into_iter().for_each(|at| flip_bit(&file, at + 2000));
+    }
+    pair.b.start();
+    pair.b.run("export", &[text(&pair.scratch().join("image")), "--copy", &id]).refused();
+    wait_until("the damage is known", || divergence_copies(&pair.b)[0]["unreadable_blocks"] == 1);
+    settle(&case.join("changes.json"), "1 unreadable block(s)");
 }

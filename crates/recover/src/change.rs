@@ -20,6 +20,13 @@ pub(crate) enum Conflict {
     StillReferredTo,
     LongChain,
     MaybeMoved,
+    KeyMaybeReused,
+    Refused,
+    /// It needs none, so the lists do not show it as a conflict.
+    Applied,
+    ChangedSinceApplied,
+    LargeObject,
+    Untried,
     UnlikeKey,
     NoKey,
     LosersSchema,
@@ -45,6 +52,18 @@ impl Conflict {
             Conflict::MaybeMoved => {
                 "the loser may only have moved this row, to a place that gets no SQL"
             }
+            Conflict::KeyMaybeReused => {
+                "one side may have deleted this row, or its parent, and given the number to another"
+            }
+            Conflict::Refused => {
+                "the winner's database refuses it, for a constraint, or a partition or a type that it lacks"
+            }
+            Conflict::Applied => "an earlier SQL has put it back",
+            Conflict::ChangedSinceApplied => {
+                "an earlier SQL has put back an older state of this row, so correct that, and do not enter it again"
+            }
+            Conflict::LargeObject => "it names a large object, which the SQL cannot put back",
+            Conflict::Untried => "its SQL could not be tried",
             Conflict::Replaced => "one side has another file, cluster or table under this name",
             Conflict::UnlikeKey => {
                 "a foreign key whose values only the database can compare may tie it to a row in conflict"

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! base   -> the database's program -> sort -+
-//! loser  -> the database's program -> sort -+-> compare -> ties -> the case's folder
+//! loser  -> the database's program -> sort -+-> compare -> ties -> trial -> the case's folder
 //! winner -> the database's program -> sort -+
 //! ```
 //!
@@ -15,11 +15,13 @@
 //! | `sandbox`, `scratch` | Running their programs without privileges, and a folder that is always removed |
 //! | `files`, `whereabouts`, `super_journal` | Finding the same database in each version, and letting it recover as at its real path |
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
-//! | `value`, `lines` | Rows, and files of them in the order of their keys |
+//! | `value`, `lines`, `walk` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties`, `moves` | Conflicts that come by way of another row |
+//! | `ties`, `moves`, `reuse` | Conflicts that come by way of another row |
+//! | `transaction`, `trial`, `applied` | The SQL, trying it on the winner's version, and the mark that it leaves |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
+mod applied;
 pub mod case;
 mod change;
 mod compare;
@@ -30,12 +32,16 @@ mod moves;
 mod output;
 mod plan;
 mod progress;
+mod reuse;
 mod sandbox;
 mod schema;
 mod scratch;
 pub mod super_journal;
 mod ties;
+mod transaction;
+mod trial;
 mod value;
+mod walk;
 mod whereabouts;
 
 use std::path::{Path, PathBuf};
@@ -43,6 +49,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
+use self::applied::Marks;
 use self::case::{Case, Folder, Origin};
 use self::engine::Engine;
 use self::lines::Sorter;
@@ -51,6 +58,7 @@ pub use self::progress::Progress;
 pub use self::sandbox::Isolation;
 use self::schema::Catalogue;
 pub use self::scratch::Scratch;
+use self::transaction::Transactions;
 use self::whereabouts::Whereabouts;
 
 /// Where a database is, inside each version.
@@ -119,11 +127,31 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     progress.begin("Reading", Some("rows"));
     let rows = side_by_side(|at| sort_rows(opened[at].as_ref(), &plan, scratch, progress))?;
     progress.begin("Comparing", Some("rows"));
-    let changes = compare::compare(&plan, rows, scratch, progress)?;
+    let winners_engine = opened[2].as_ref().map(|it| it.0.as_ref());
+    let mut marks = Marks::read(winners_engine, &origin).context("in the winner's version")?;
+    let (mut changes, facts) = compare::compare(&plan, rows, &mut marks, scratch, progress)?;
+    let transactions = Transactions {
+        // A winner without the database gets no SQL.
+        engine: winners_engine.unwrap_or(engine.as_ref()),
+        path: database.path(),
+        plan: &plan,
+        catalogues: [base, loser, winner],
+        marks: &marks,
+    };
+    progress.begin("Trying the SQL", None);
+    let mut gaps = trial::try_all(&transactions, &mut changes, &facts, scratch)?;
+    gaps.extend(marks.gap());
     (versions.check)()?;
     progress.begin("Writing", Some("changes"));
-    let found = output::Findings { origin, database, plan: &plan, changes: &changes, winner };
-    output::write(found, engine.as_ref(), folder, progress)
+    let found = output::Findings {
+        origin,
+        database,
+        plan: &plan,
+        changes: &changes,
+        transactions: &transactions,
+        gaps,
+    };
+    output::write(found, folder, progress)
 }
 
 fn sort_rows(
@@ -137,7 +165,7 @@ fn sort_rows(
         engine.list_rows(&plan.selections(catalogue), &mut |number, row| {
             let compared = plan.tables.get(number).context("a row is of no table")?;
             ensure!(row.len() == compared.table.columns.len(), "a row has other columns");
-            compare::write_row(&mut line, number, compared, row);
+            walk::write_row(&mut line, number, compared, row);
             progress.count();
             sorter.add(&line)
         })?;

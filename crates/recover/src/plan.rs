@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::change::{Conflict, Rows};
 use crate::engine::Selection;
-use crate::schema::{Catalogue, Index, Table, Upkeep};
+use crate::schema::{Catalogue, Index, Name, Table, Upkeep};
 use crate::value::Value;
 use crate::whereabouts::Whereabouts;
 
@@ -49,7 +49,14 @@ impl Compared<'_> {
         let has_null = self.key.iter().any(|&it| rows.latest()[it] == Value::Null);
         let is_split = rows.before.is_some() && rows.after.is_some() && !self.is_in_place(rows);
         let misleads = self.is_indexed && is_split;
+        let is_new = |at: usize, value: &Value| {
+            *value != Value::Null && rows.before.as_ref().is_none_or(|it| it[at] != *value)
+        };
+        let mut values = rows.after.iter().flatten().enumerate();
+        let names_an_object =
+            values.any(|(at, it)| self.table.columns[at].is_object && is_new(at, it));
         self.obstacle
+            .or(names_an_object.then_some(Conflict::LargeObject))
             .or(has_null.then_some(Conflict::NoKey))
             .or(misleads.then_some(Conflict::Index))
     }
@@ -125,6 +132,12 @@ impl<'a> Plan<'a> {
                     .flatten()
                     .any(|it| it.identity != old.identity)
             });
+            let is_replaced = is_replaced
+                || base.is_some_and(|base| {
+                    [loser, winner].iter().any(|it| {
+                        it.last_rowid(table) < base.last_rowid(table) && it.find(table).is_some()
+                    })
+                });
             let has_lost_a_part =
                 in_base.is_some_and(|it| !it.partitions.is_subset(&table.partitions));
             if has_lost_a_part {
@@ -154,6 +167,13 @@ impl<'a> Plan<'a> {
         }
         let may_hide_rows = !gaps.is_empty() || new_neighbour.is_some();
         Plan { tables, has_base: base.is_some(), gaps, may_hide_rows, new_neighbour }
+    }
+
+    /// The table of this name in the same database.
+    pub(crate) fn number_of(&self, beside: &Table, name: &Name) -> Option<usize> {
+        self.tables
+            .iter()
+            .position(|it| it.table.database == beside.database && it.table.name == *name)
     }
 
     /// What to read of one version.

@@ -87,17 +87,22 @@ fn command(isolation: Isolation, program: &Path) -> Result<Command> {
     Ok(command)
 }
 
+pub(crate) fn script(text: &str) -> Result<File> {
+    let mut file = tempfile::tempfile()?;
+    file.write_all(text.as_bytes())?;
+    file.rewind()?;
+    Ok(file)
+}
+
 /// Gives it a script, and passes on each line that it prints. If it fails, the error has its last words.
 pub(crate) fn run(
     isolation: Isolation,
     program: &Path,
     arguments: &[&OsStr],
-    script: &str,
+    input: File,
     each_line: &mut dyn FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
-    let (mut input, complaints) = (tempfile::tempfile()?, tempfile::tempfile()?);
-    input.write_all(script.as_bytes())?;
-    input.rewind()?;
+    let complaints = tempfile::tempfile()?;
     let mut command = command(isolation, program)?;
     command.args(arguments).env_clear().env("LC_ALL", "C").env("HOME", "/").current_dir("/");
     command.stdin(input).stdout(Stdio::piped()).stderr(complaints.try_clone()?);
@@ -136,10 +141,16 @@ mod tests {
     fn a_program_is_nobody_and_has_no_network() {
         let mut lines = Vec::new();
         let script = "id -u; id -G; grep NoNewPrivs /proc/self/status; readlink /proc/self/ns/net";
-        run(Isolation::Full, Path::new("/bin/sh"), &[], script, &mut |line| {
-            lines.push(String::from_utf8(line.to_vec())?);
-            Ok(())
-        })
+        run(
+            Isolation::Full,
+            Path::new("/bin/sh"),
+            &[],
+            super::script(script).unwrap(),
+            &mut |line| {
+                lines.push(String::from_utf8(line.to_vec())?);
+                Ok(())
+            },
+        )
         .unwrap();
         assert_eq!(lines[..3], ["65534", "65534", "NoNewPrivs:\t1"], "this test needs root");
         assert_ne!(Path::new(&lines[3]), fs::read_link("/proc/self/ns/net").unwrap());

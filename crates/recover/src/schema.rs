@@ -10,6 +10,7 @@ use crate::value::{Value, printable};
 pub(crate) struct Catalogue {
     pub(crate) tables: Vec<Table>,
     pub(crate) indexes: Vec<Index>,
+    pub(crate) sequences: Vec<Sequence>,
     /// What this version has that cannot be compared.
     pub(crate) gaps: Vec<String>,
     /// SQLite's count of the commits to its file, which never falls.
@@ -21,9 +22,23 @@ impl Catalogue {
         self.tables.iter().find(|it| it.database == like.database && it.name == like.name)
     }
 
+    /// That `AUTOINCREMENT` has given out. If it falls, the table was made again or restored.
+    pub(crate) fn last_rowid(&self, table: &Table) -> Option<i64> {
+        self.sequences.iter().find(|it| it.database.is_none() && it.name == table.name)?.last
+    }
+
     pub(crate) fn index(&self, like: &Index) -> Option<&Index> {
         self.indexes.iter().find(|it| it.name == like.name)
     }
+}
+
+/// In SQLite it has the name of its table.
+#[derive(Clone, PartialEq, Deserialize)]
+pub(crate) struct Sequence {
+    #[serde(default)]
+    pub(crate) database: Option<String>,
+    pub(crate) name: Name,
+    pub(crate) last: Option<i64>,
 }
 
 /// One of SQLite's that the database does not keep up to date by itself, such as a full-text index.
@@ -79,9 +94,9 @@ pub(crate) struct Table {
     /// The primary key comes first. Indexes on expressions or on some rows are left out.
     pub(crate) uniques: Vec<Vec<String>>,
     pub(crate) has_other_uniques: bool,
-    /// Those of `uniques` that PostgreSQL checks by a trigger, and so not while triggers are off.
+    /// Its key is SQLite's rowid, without `AUTOINCREMENT`.
     #[serde(default)]
-    pub(crate) deferrable: Vec<Vec<String>>,
+    pub(crate) reuses_keys: bool,
     /// It has a trigger or a rule that fires anyway, or a constraint that these fields do not describe.
     #[serde(default)]
     pub(crate) has_hidden_ties: bool,
@@ -108,6 +123,9 @@ pub(crate) struct Column {
     /// The rising sequence that numbers it.
     #[serde(default)]
     pub(crate) sequence: Option<Name>,
+    /// It holds the numbers of PostgreSQL's large objects.
+    #[serde(default)]
+    pub(crate) is_object: bool,
 }
 
 /// A foreign key.
@@ -118,6 +136,9 @@ pub(crate) struct Reference {
     pub(crate) to: Vec<String>,
     /// For each of `columns`.
     pub(crate) spelt_alike: Vec<SpeltAlike>,
+    /// For each of `to`. Only in SQLite.
+    #[serde(default)]
+    pub(crate) collations: Vec<String>,
 }
 
 /// Which of a column's values can only be equal to a parent's that has the same text, but for its case, its

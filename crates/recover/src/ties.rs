@@ -15,6 +15,7 @@ use crate::change::{Conflict, Rows};
 use crate::lines::{Lines, Sorter};
 use crate::moves::Moves;
 use crate::plan::Plan;
+use crate::reuse::Suspects;
 use crate::schema::SpeltAlike;
 use crate::scratch::Scratch;
 use crate::value::{Row, Value, loosely};
@@ -35,14 +36,20 @@ enum Topic {
     Stays,
     /// It does not arrive in another table, so it must not leave its own.
     Moved,
+    /// The winner's row with this key may not be the one that the loser means by it.
+    Reused,
+    /// The winner has written for the row with this key, so the loser's other row must not take its place.
+    Claimed,
 }
 
-const CONFLICTS: [Conflict; 5] = [
+const CONFLICTS: [Conflict; 7] = [
     Conflict::ValueTaken,
     Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
     Conflict::ParentHeldBack,
     Conflict::MaybeMoved,
+    Conflict::KeyMaybeReused,
+    Conflict::KeyMaybeReused,
 ];
 
 /// Causes sort before dependants.
@@ -103,24 +110,29 @@ struct TableTies {
     provides: Vec<Holder>,
     needs: Vec<Holder>,
     moves: Moves,
+    /// The column of its key, if the database gives that out again.
+    reusable_key: Option<usize>,
 }
 
 pub(crate) struct Ties {
     tables: Vec<TableTies>,
+    suspects: Suspects,
     facts: Sorter,
 }
 
+/// Each topic's causes and dependants.
+pub(crate) struct Facts(Lines);
+
 impl Ties {
-    pub(crate) fn new(plan: &Plan<'_>, scratch: &Scratch) -> Result<Ties> {
+    pub(crate) fn new(plan: &Plan<'_>, suspects: Suspects, scratch: &Scratch) -> Result<Ties> {
         let moves = Moves::all(plan).into_iter();
         let mut tables =
             Vec::from_iter(moves.map(|moves| TableTies { moves, ..TableTies::default() }));
         let (mut referred_to, mut met_by_any) = (BTreeSet::new(), BTreeSet::new());
         for (child, ties) in plan.tables.iter().map(|it| it.table).zip(&mut tables) {
             let holders = child.references.iter().filter_map(|reference| {
-                let mut parents = plan.tables.iter().map(|it| it.table).enumerate();
-                let (number, parent) = parents
-                    .find(|(_, it)| it.database == child.database && it.name == reference.parent)?;
+                let number = plan.number_of(child, &reference.parent)?;
+                let parent = plan.tables[number].table;
                 let place = |name| reference.to.iter().position(|it| it == name);
                 parent.uniques.iter().enumerate().find_map(|(set, names)| {
                     let own = names.iter().map(place).map(|at| {
@@ -147,13 +159,14 @@ impl Ties {
             let is_integer =
                 |&at: &usize| compared.table.columns[at].kind.to_lowercase().contains("int");
             let has_one_spelling = compared.key.iter().all(is_integer);
+            ties.reusable_key = compared.table.reuses_keys.then(|| compared.key[0]);
             ties.provides = sets
                 .filter(|it| {
                     it.columns != compared.key || !has_one_spelling || referred_to.contains(&it.set)
                 })
                 .collect();
         }
-        Ok(Ties { tables, facts: Sorter::new(scratch)? })
+        Ok(Ties { tables, suspects, facts: Sorter::new(scratch)? })
     }
 
     /// For each row that either side changed. It has a number if the loser did.
@@ -195,22 +208,46 @@ impl Ties {
                 add(Topic::Stays, &before, DEPENDANT, change)?;
             }
         }
+        let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
+        let of_key = |(table, key)| held(format!("{table}.{key}"));
         if change.is_some() {
-            let held = |hash| Held { exact: String::new(), loose: Some(hash), any: None };
-            add(Topic::Moved, &ties.moves.departure(rows).map(held), DEPENDANT, change)?;
+            add(Topic::Moved, &ties.moves.departure(rows).and_then(held), DEPENDANT, change)?;
             for arrival in ties.moves.arrivals(rows) {
-                add(Topic::Moved, &Some(held(arrival)), CAUSE, change)?;
+                add(Topic::Moved, &held(arrival), CAUSE, change)?;
+            }
+            let own = rows.before.iter().chain(&rows.after);
+            for parent in own.flat_map(|it| self.suspects.referred_to_by(table, it)) {
+                add(Topic::Reused, &of_key(parent), DEPENDANT, change)?;
+            }
+        }
+        let winners = rows.winner.iter().filter(|_| rows.winner != rows.before);
+        for parent in winners.flat_map(|it| self.suspects.referred_to_by(table, it)) {
+            add(Topic::Claimed, &of_key(parent), CAUSE, None)?;
+        }
+        let key = rows.before.as_ref().zip(ties.reusable_key).map(|(row, at)| &row[at]);
+        if let Some((own, [by_loser, by_winner])) = key.and_then(|it| self.suspects.of(table, it)) {
+            if by_winner && rows.winner != rows.before {
+                add(Topic::Reused, &of_key(own), CAUSE, None)?;
+            }
+            if by_loser && change.is_some() {
+                add(Topic::Reused, &of_key(own), CAUSE, change)?;
+                add(Topic::Claimed, &of_key(own), DEPENDANT, change)?;
             }
         }
         Ok(())
     }
 
+    pub(crate) fn finish(self) -> Result<Facts> {
+        self.facts.finish().map(Facts)
+    }
+}
+
+impl Facts {
     /// Marks changes until none that is left depends on a conflict.
-    pub(crate) fn spread(self, conflicts: &mut [Option<Conflict>]) -> Result<()> {
-        let facts = self.facts.finish()?;
+    pub(crate) fn spread(&self, conflicts: &mut [Option<Conflict>]) -> Result<()> {
         let mut chained = BTreeSet::new();
         for passes in 1.. {
-            let growing = pass(&facts, conflicts, &chained)?;
+            let growing = pass(&self.0, conflicts, &chained)?;
             if growing.is_empty() {
                 break;
             } else if passes >= EXACT_PASSES {

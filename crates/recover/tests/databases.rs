@@ -1,7 +1,7 @@
 //! The real programs, on three plain folders. Needs root.
 
 use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt, chown, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -166,7 +166,7 @@ impl Split {
 
     /// The SQL must make the winner's rows the loser's.
     fn assert_applies_exactly(&self, query: &str) {
-        assert_eq!(self.recover().conflicts, 0);
+        assert_eq!(self.recover().conflicts, 0, "{}", self.read("summary.txt"));
         let winner = self.open("winner");
         winner.sql(&self.read("changes.sql"));
         assert_eq!(winner.sql(query), self.open("loser").sql(query));
@@ -953,4 +953,368 @@ fn a_row_stays_unless_it_arrives_where_the_loser_moved_it() {
         assert_eq!(split.recover().gaps.len(), gaps);
         assert_eq!(split.list(), expected);
     }
+}
+
+/// Q24.
+#[test]
+fn a_name_that_sqlite3_cannot_be_given_is_refused() {
+    for name in [&b"paid \xa3"[..], b"paid\r\r\nin"] {
+        let split = Split::sqlite("", "", "");
+        for side in ["base", "loser", "winner"] {
+            let table = [b"CREATE TABLE sales (id INT PRIMARY KEY, \"", name, b"\");"].concat();
+            split.open(side).try_sql(table).unwrap();
+        }
+        assert_mentions(&split.try_recover(true).err().unwrap(), "sales has a name");
+    }
+}
+
+/// Q25.
+#[test]
+fn postgres_sql_breaks_no_foreign_key_of_a_partition_nor_one_that_is_added_later() {
+    let split = Split::postgres(
+        "CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1), (2), (3);
+        CREATE TABLE sales (id int PRIMARY KEY, customer int) PARTITION BY RANGE (id);
+        CREATE TABLE month (customer int REFERENCES customers, id int NOT NULL);
+        ALTER TABLE sales ATTACH PARTITION month DEFAULT; INSERT INTO sales VALUES (1, 1);
+        CREATE TABLE refunds (id int PRIMARY KEY, sale int REFERENCES month);",
+        "DELETE FROM customers WHERE id > 1; DELETE FROM sales;",
+        "INSERT INTO sales VALUES (2, 2); INSERT INTO refunds VALUES (1, 1);",
+    );
+    split.recover();
+    let expected =
+        ["customers delete 2 still_referred_to", "customers delete 3", "sales delete 1 unforeseen"];
+    assert_eq!(split.list(), expected);
+    let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+    live.sql("CREATE TABLE cards (holder int REFERENCES customers); INSERT INTO cards VALUES (3);");
+    assert_mentions(&live.try_sql(&sql).unwrap_err(), "foreign key would be broken");
+    live.sql(&format!("DELETE FROM cards; {sql}"));
+}
+
+/// Q25.
+#[test]
+fn an_old_orphan_neither_hides_a_new_one_nor_stops_the_sql() {
+    let tables = "CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales VALUES (1), (2);
+        CREATE TABLE payments (id int PRIMARY KEY, sale int, note int";
+    let rows = "INSERT INTO payments VALUES (1, 99, 0), (2, 99, 0);";
+    let loser = "DELETE FROM payments WHERE id = 1; UPDATE payments SET note = 1; DELETE FROM sales WHERE id = 2;";
+    let key = "FOREIGN KEY (sale) REFERENCES sales";
+    for split in [
+        Split::sqlite(&format!("{tables}, {key}); {rows}"), loser, ""),
+        Split::postgres(
+            &format!("{tables}); {rows} ALTER TABLE payments ADD {key} NOT VALID;"),
+            loser,
+            "",
+        ),
+    ] {
+        assert_eq!(split.recover().conflicts, 0);
+        let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+        live.sql("INSERT INTO payments VALUES (3, 2, 0);");
+        assert_mentions(&live.try_sql(&sql).unwrap_err(), "foreign key would be broken");
+        live.sql("DELETE FROM payments WHERE id = 3;");
+        live.sql(&sql);
+    }
+}
+
+/// Q26.
+#[test]
+fn a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid() {
+    let base = "CREATE TABLE tills (id INTEGER PRIMARY KEY, sold); INSERT INTO tills VALUES (1, 0);
+        CREATE TABLE sales (id INTEGER PRIMARY KEY, place, till REFERENCES tills);
+        INSERT INTO sales SELECT value, 'york', 1 FROM generate_series(1, 20);
+        CREATE TABLE lines (sale INT REFERENCES sales, n INT, PRIMARY KEY (sale, n)); INSERT INTO lines VALUES (20, 1);
+        CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT, n INT, FOREIGN KEY (sale, n) REFERENCES lines);";
+    let resell = "DELETE FROM sales WHERE id = 20; INSERT INTO sales VALUES (NULL, 'hull', 1);";
+    let pay = "INSERT INTO paid VALUES ('card', 20, 1);";
+    let histories: [(&str, &str, &[&str]); 4] = [
+        (pay, resell, &["paid insert card key_maybe_reused"]),
+        (resell, pay, &["sales update 20 key_maybe_reused"]),
+        (resell, "", &["sales update 20"]),
+        // A later sale shows that the first was never gone, and so do all the sales of the till.
+        (
+            "INSERT INTO lines VALUES (19, 1); INSERT INTO sales VALUES (21, 'ely', 1);",
+            "UPDATE sales SET place = 'bath' WHERE id = 19; UPDATE tills SET sold = 1;",
+            &["lines insert 1,19", "sales insert 21"],
+        ),
+    ];
+    for (loser, winner, expected) in histories {
+        let split = Split::sqlite(base, loser, winner);
+        assert!(split.recover().gaps.is_empty());
+        assert_eq!(split.list(), expected);
+    }
+    let split = Split::sqlite(
+        &base.replace("KEY, place", "KEY AUTOINCREMENT, place"),
+        pay,
+        "UPDATE sales SET place = '';",
+    );
+    assert_eq!(split.recover().conflicts, 0);
+}
+
+/// Q26.
+#[test]
+fn a_row_that_names_a_new_large_object_gets_no_sql() {
+    let pass =
+        |holder| format!("INSERT INTO passes VALUES ('{holder}', lo_from_bytea(77, '{holder}'));");
+    let split = Split::postgres(
+        "CREATE DOMAIN scan AS oid; CREATE TABLE passes (holder text PRIMARY KEY, scan scan);",
+        &(pass("b") + "INSERT INTO passes VALUES ('none', NULL);"),
+        &pass("a"),
+    );
+    split.recover();
+    assert_eq!(split.list()[1..], ["passes insert b large_object", "passes insert none"]);
+}
+
+/// Q27.
+#[test]
+fn no_change_is_put_back_twice_though_its_row_has_gone_or_the_loser_went_on() {
+    for split in [Split::sqlite, Split::postgres] {
+        let split = split(
+            "CREATE TABLE outbox (id int PRIMARY KEY, fare int);",
+            "INSERT INTO outbox VALUES (1, 5), (2, 5), (3, 5);",
+            "",
+        );
+        split.recover();
+        let (live, first) = (split.open("winner"), split.read("changes.sql"));
+        live.sql(&first);
+        live.sql("DELETE FROM outbox WHERE id <> 3;");
+        assert_mentions(&live.try_sql(&first).unwrap_err(), "applied before");
+        drop(live);
+        let case = split.recover();
+        assert_eq!((case.changes, case.conflicts, case.gaps.len()), (3, 0, 0));
+        assert!(split.entries().iter().all(|it| it["applied"] == true));
+        assert!(!split.read("changes.sql").contains("INSERT"));
+        assert_mentions(&split.read("summary.txt"), "has put back 3 of them");
+
+        let later = "DELETE FROM outbox WHERE id = 2; UPDATE outbox SET fare = 6 WHERE id = 3; INSERT INTO outbox VALUES (4, 5);";
+        split.open("loser").sql(later);
+        assert_mentions(&split.recover().gaps.concat(), "put back 1 change(s) that this version");
+        assert_eq!(
+            split.list(),
+            ["outbox insert 1", "outbox insert 3 changed_since_applied", "outbox insert 4"]
+        );
+        let live = split.open("winner");
+        live.sql(&split.read("changes.sql"));
+        assert_eq!(live.sql("SELECT id FROM outbox ORDER BY id;"), "3\n4");
+    }
+}
+
+/// Q27.
+#[test]
+fn the_sql_applies_to_no_other_database() {
+    let (table, sale) =
+        ("CREATE TABLE sales (id int PRIMARY KEY);", "INSERT INTO sales VALUES (1);");
+    let split = Split::postgres(
+        &format!("{table} CREATE DATABASE training;\n\\c training\n{table}"),
+        sale,
+        "",
+    );
+    split.recover();
+    let (sql, other_cluster) = (split.read("changes.sql"), Split::postgres(table, "", ""));
+    assert_mentions(
+        &split.open("winner").try_sql(format!("\\c training\n{sql}")).unwrap_err(),
+        "another database",
+    );
+    assert_mentions(&other_cluster.open("winner").try_sql(&sql).unwrap_err(), "another database");
+
+    let split = Split::sqlite(table, sale, "");
+    split.recover();
+    let other = Live { path: split.path("winner/training-db"), server: None };
+    other.sql(table);
+    assert_mentions(&other.try_sql(split.read("changes.sql")).unwrap_err(), "another database");
+}
+
+/// A session that stays open.
+struct Till(Child);
+
+impl Till {
+    fn open(live: &Live, sql: &str) -> Till {
+        let mut psql = postgres("psql");
+        psql.args(["-XAtq", "-vON_ERROR_STOP=1", "-dpostgres", "-h"]).arg(&live.path);
+        let mut till = Till(
+            psql.current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
+        );
+        till.enter(sql);
+        till
+    }
+
+    /// Returns once the statements have gone through.
+    fn enter(&mut self, sql: &str) {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{sql}\n\\echo done").unwrap();
+        let mut lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|it| it.unwrap() == "done"), "{sql} failed");
+    }
+}
+
+impl Drop for Till {
+    fn drop(&mut self) {
+        drop(self.0.stdin.take());
+        self.0.wait().unwrap();
+    }
+}
+
+/// Q28.
+#[test]
+fn the_sql_holds_no_table_while_it_waits_for_a_sale() {
+    let split = Split::postgres(
+        "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO b VALUES (1, 0);",
+        "INSERT INTO a VALUES (1, 0); UPDATE b SET n = 1;",
+        "",
+    );
+    split.recover();
+    let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+    // The SQL gives up after some seconds, and this test must not depend on the machine's speed.
+    let sql = sql.replace("'10s'", "'600s'").replace("'10 s'", "'600 s'");
+    std::thread::scope(|scope| {
+        let mut till = Till::open(&live, "BEGIN; SELECT FROM b FOR UPDATE;");
+        let applying = scope.spawn(|| live.sql(&sql));
+        while live.sql("SELECT count(*) FROM pg_locks WHERE NOT granted;") == "0" {
+            assert!(!applying.is_finished());
+        }
+        till.enter("LOCK TABLE a NOWAIT; INSERT INTO a VALUES (2, 0); UPDATE b SET n = n; COMMIT;");
+    });
+    assert_eq!(live.sql("SELECT count(*) FROM a; SELECT n FROM b;"), "2\n1");
+}
+
+/// Q29.
+#[test]
+fn every_sequence_that_the_loser_used_goes_on_from_there() {
+    let sale =
+        "INSERT INTO sales VALUES ('T' || nextval('up'), nextval('down'), nextval('cached'));";
+    let split = Split::postgres(
+        "CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE cached CACHE 50; CREATE SEQUENCE ahead;
+        CREATE TABLE sales (id text PRIMARY KEY, down int UNIQUE, cached int UNIQUE);",
+        &format!("SELECT nextval('cached'), nextval('ahead'); {}", sale.repeat(5)),
+        "SELECT setval('ahead', 900);",
+    );
+    split.recover();
+    let live = split.open("winner");
+    let mut till = Till::open(&live, "SELECT nextval('cached');");
+    live.sql(&split.read("changes.sql"));
+    till.enter(sale);
+    assert_eq!(live.sql("SELECT nextval('ahead');"), "901");
+
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY AUTOINCREMENT, seat UNIQUE);",
+        "INSERT INTO sales VALUES (5, 1), (6, 2);",
+        "INSERT INTO sales VALUES (1, 2);",
+    );
+    assert_eq!(split.recover().conflicts, 1);
+    let next = "INSERT INTO sales VALUES (NULL, 3) RETURNING id;";
+    assert_eq!(split.open("winner").sql(&(split.read("changes.sql") + next)), "7");
+}
+
+/// Q30.
+#[test]
+fn what_postgres_refuses_is_a_conflict_and_the_rest_goes_in() {
+    let split = Split::postgres(
+        "CREATE TYPE kind AS ENUM ('single'); CREATE TABLE fares (id int PRIMARY KEY, kind kind);
+        CREATE TABLE taps (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE seats (id int PRIMARY KEY, stops int4range, EXCLUDE USING gist (stops WITH &&));
+        CREATE TABLE cards (id int PRIMARY KEY, mail text, plain text GENERATED ALWAYS AS (lower(mail)) STORED UNIQUE);
+        CREATE TABLE sales (id int PRIMARY KEY, seat int REFERENCES seats);",
+        "ALTER TYPE kind ADD VALUE 'group'; INSERT INTO fares VALUES (1, 'group'), (2, 'single');
+        CREATE TABLE day PARTITION OF taps FOR VALUES IN (1); INSERT INTO taps VALUES (1);
+        INSERT INTO seats VALUES (1, '[1,4)'); INSERT INTO cards VALUES (1, 'X'); INSERT INTO sales VALUES (1, 1), (2, NULL);",
+        "INSERT INTO seats VALUES (2, '[2,5)'); INSERT INTO cards VALUES (2, 'x');
+        BEGIN; INSERT INTO sales VALUES (3, NULL); PREPARE TRANSACTION 'till';",
+    );
+    assert_eq!(split.recover().gaps.len(), 1);
+    let expected = [
+        "cards insert 1 refused",
+        "fares insert 1 refused",
+        "fares insert 2",
+        "sales insert 1 parent_in_conflict",
+        "sales insert 2",
+        "seats insert 1 refused",
+        "taps insert 1 refused",
+    ];
+    assert_eq!(split.list(), expected);
+    split.open("winner").sql(&split.read("changes.sql"));
+}
+
+/// Q30.
+#[test]
+fn what_sqlite_refuses_is_a_conflict_and_the_rest_goes_in() {
+    let split = Split::sqlite(
+        "CREATE TABLE customers (id TEXT COLLATE NOCASE PRIMARY KEY); INSERT INTO customers VALUES ('a'), ('b'), ('c');
+        CREATE TABLE sales (id INT PRIMARY KEY, customer TEXT REFERENCES customers, seat); INSERT INTO sales VALUES (1, 'B', 1);
+        CREATE UNIQUE INDEX once ON sales (abs(seat));",
+        "DELETE FROM customers WHERE id > 'a'; INSERT INTO sales VALUES (2, 'walk-in', 2), (3, 'a', 3), (4, 'A', 4);",
+        "INSERT INTO sales VALUES (5, 'a', -3);",
+    );
+    assert!(split.recover().gaps.is_empty());
+    let expected = [
+        "customers delete b still_referred_to",
+        "customers delete c",
+        "sales insert 2 parent_in_conflict",
+        "sales insert 3 refused",
+        "sales insert 4",
+    ];
+    assert_eq!(split.list(), expected);
+    split.open("winner").sql(&split.read("changes.sql"));
+}
+
+/// Q30.
+#[test]
+fn sql_that_cannot_be_tried_is_not_written() {
+    let split = Split::sqlite(DEPOT, LOSER, "CREATE INDEX twinvol_applied ON sales (fare);");
+    assert_mentions(&split.try_recover(true).unwrap().gaps.concat(), "could not be tried");
+    assert!(split.entries().iter().all(|it| it["conflict"] == true));
+}
+
+/// Q31.
+#[test]
+fn a_byte_that_is_no_letter_comes_back_as_it_was() {
+    let split = Split::postgres(
+        "CREATE DATABASE old TEMPLATE template0 ENCODING 'WIN1252';\n\\c old
+        CREATE TABLE \"é\" (id int PRIMARY KEY, name text); INSERT INTO \"é\" VALUES (1, E'\\xc3\\x81');",
+        "\\c old\nUPDATE \"é\" SET name = '€'; INSERT INTO \"é\" VALUES (2, E'a\\x81');",
+        "",
+    );
+    assert!(split.recover().gaps.is_empty());
+    let names = Vec::from_iter(split.entries().iter().map(|it| it["after"]["name"].clone()));
+    assert_eq!(names, [json!("€"), json!({"hex": "6181"})]);
+    let query = "SELECT encode(convert_to(name, 'WIN1252'), 'hex') FROM \"é\" ORDER BY id";
+    assert_eq!(
+        split.open("winner").sql(&format!("\\c old\n{}{query}", split.read("changes.sql"))),
+        "80\n6181"
+    );
+}
+
+/// Q31.
+#[test]
+fn a_cluster_with_large_segments_of_log_is_read() {
+    let split = Split::postgres(DEPOT, "", "");
+    let _of_the_crash = fs::remove_file(split.path("winner/db/postmaster.pid"));
+    run(
+        postgres("pg_resetwal").args(["--force", "--wal-segsize=64"]).arg(split.path("winner/db")),
+        b"",
+    )
+    .unwrap();
+    assert_eq!(split.recover().changes, 0);
+}
+
+/// Q23.
+#[test]
+fn a_table_whose_numbers_have_gone_back_is_another_table() {
+    let table = "CREATE TABLE sales (id INTEGER PRIMARY KEY AUTOINCREMENT, fare);";
+    let split = Split::sqlite(
+        &format!("{table} INSERT INTO sales (fare) VALUES (5), (5);"),
+        &format!("DROP TABLE sales; {table} INSERT INTO sales (fare) VALUES (9);"),
+        "",
+    );
+    assert_eq!(split.recover().gaps.len(), 1);
+    assert_eq!(split.list(), ["sales update 1 replaced", "sales delete 2 replaced"]);
+}
+
+#[test]
+fn postgres_checks_tables_whose_names_and_keys_are_like_its_own() {
+    Split::postgres(
+        "CREATE EXTENSION citext; CREATE TABLE point (r citext PRIMARY KEY, gone int, o int[] UNIQUE);
+        CREATE TABLE line (part int PRIMARY KEY, twinvol citext COLLATE \"POSIX\" REFERENCES point, contents int[] REFERENCES point (o));
+        ALTER TABLE point DROP gone; CREATE TABLE \"$$\" (note text, PRIMARY KEY (part)) INHERITS (line);
+        INSERT INTO point VALUES ('a', '{1}'), ('b', '{2}'); INSERT INTO line VALUES (1, 'A', '{1}'), (2, 'b', NULL);",
+        "UPDATE line SET twinvol = 'B', contents = '{2}'; DELETE FROM point WHERE r = 'a'; INSERT INTO \"$$\" VALUES (3, 'none');",
+        "",
+    )
+    .assert_applies_exactly("SELECT * FROM point; SELECT * FROM line ORDER BY part;");
 }

@@ -100,6 +100,13 @@ pub(super) fn recover(args: &Recover) -> Result<()> {
     })?;
 
     say!("{}", summary.trim_end());
+    let copy = report.copies.iter().find(|it| Some(&it.id) == case.origin.copy.as_ref());
+    if let Some(earlier) = copy.and_then(|it| it.settled.as_ref()) {
+        eprintln!(
+            "\nThis copy was settled before, with {}. Enter no sale twice.",
+            earlier.evidence.name
+        );
+    }
     let out = args.out.display();
     ensure!(case.gaps.is_empty(), "the list in {out} is incomplete; its summary names the gaps");
     match &case.origin.copy {

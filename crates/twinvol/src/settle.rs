@@ -54,15 +54,15 @@ pub(super) fn with(
     let written_unix_millis = written.and_then(|it| it.as_millis().try_into().ok());
     let evidence = Evidence { file, written_unix_millis };
     weigh(&copy, &evidence)?;
-    record(node, id, &copy, &evidence.file)
+    record(node, id, &copy, &evidence.file, 0)
 }
 
 fn with_case(node: &impl Daemon, id: CopyId, folder: &Path) -> Result<()> {
     let copy = find(node, id)?;
-    check_case(node, id, &copy, folder)?;
+    let gaps = check_case(node, id, &copy, folder)?;
     let name = Path::new(folder.canonicalize()?.file_name().unwrap_or_default()).join(case::RECORD);
     let name = name.display().to_string();
-    record(node, id, &copy, &EvidenceFile { name, ..read(&folder.join(case::RECORD))? })
+    record(node, id, &copy, &EvidenceFile { name, ..read(&folder.join(case::RECORD))? }, gaps)
 }
 
 fn find(node: &impl Daemon, id: CopyId) -> Result<CopyReport> {
@@ -84,6 +84,7 @@ fn record(
     id: CopyId,
     copy: &CopyReport,
     evidence: &EvidenceFile,
+    gaps: usize,
 ) -> Result<()> {
     if let Some(earlier) = &copy.settled {
         eprintln!(
@@ -91,7 +92,23 @@ fn record(
             earlier.evidence.name
         );
     }
-    node.ask(&Query::Settle(id, evidence.clone()))?;
+    let flaws = [
+        (gaps > 0).then(|| format!("{gaps} gap(s)")),
+        (copy.unreadable_blocks > 0)
+            .then(|| format!("{} unreadable block(s)", copy.unreadable_blocks)),
+    ];
+    let flaws = Vec::from_iter(flaws.into_iter().flatten()).join(", ");
+    let mut logged = evidence.clone();
+    if !flaws.is_empty() {
+        // In the name, so that a node of any release logs and shows it. A long one loses its end.
+        logged.name = format!("INCOMPLETE, {flaws}: {}", evidence.name);
+    }
+    node.ask(&Query::Settle(id, logged))?;
+    if !flaws.is_empty() {
+        eprintln!(
+            "The evidence may lack sales, and the audit log says so: {flaws}. See to that before you release the copy."
+        );
+    }
     say!("Settled copy {id}. Keep {}, whose SHA-256 is {}.", evidence.name, evidence.sha256);
     if !node.report()?.status.linked {
         eprintln!("The other node is out of reach, and records this when the two meet.");
@@ -99,8 +116,8 @@ fn record(
     Ok(())
 }
 
-/// A case from before `resolve` serves only if the loser has written nothing since.
-fn check_case(node: &impl Daemon, id: CopyId, copy: &CopyReport, folder: &Path) -> Result<()> {
+/// A case from before `resolve` serves only if the loser has written nothing since. Returns how many gaps it has.
+fn check_case(node: &impl Daemon, id: CopyId, copy: &CopyReport, folder: &Path) -> Result<usize> {
     let Case { origin, gaps, .. } = Case::read(folder).context("nothing was settled")?;
     let Origin { loser, copy: named, fingerprint, .. } = origin;
     let own = readings::fingerprint(node, Subject::Copy(id))?;
@@ -114,10 +131,7 @@ fn check_case(node: &impl Daemon, id: CopyId, copy: &CopyReport, folder: &Path) 
         "nothing was settled, since {} is the case of {other}; run `twinvol recover` on copy {id}",
         folder.display()
     );
-    if !gaps.is_empty() {
-        eprintln!("Its list has {} gap(s). See to them before you release the copy.", gaps.len());
-    }
-    Ok(())
+    Ok(gaps.len())
 }
 
 fn hash(path: &Path) -> io::Result<EvidenceFile> {

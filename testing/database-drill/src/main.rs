@@ -18,6 +18,7 @@ mod depot;
 mod inspection;
 mod ledger;
 mod mount;
+mod oddities;
 mod office;
 mod scenario;
 mod score;

@@ -47,7 +47,10 @@ pub(crate) const ALL: &[Scenario] = &[
 ];
 
 /// These are played only if they are named, so that each seed deals the others as it always has.
-pub(crate) const BY_NAME: &[Scenario] = &[scenario("recover", crate::depot::recovery::play)];
+pub(crate) const BY_NAME: &[Scenario] = &[
+    scenario("recover", crate::depot::recovery::play),
+    scenario("recover-oddities", crate::depot::recovery::play_with_oddities),
+];
 
 /// Unmount here, mount there. Between the moves come faults that the service must not notice.
 fn planned_move(depot: &mut Depot, mut here: Side) -> Result<()> {

@@ -21,6 +21,11 @@ fn recover_lists_what_the_loser_did_in_both_databases() {
     drill("database-drill-recover", &["--only=recover", "--rounds=1"]).ok();
 }
 
+#[test]
+fn recover_puts_back_only_what_fits_odd_schemas() {
+    drill("database-drill-oddities", &["--only=recover-oddities", "--rounds=1"]).ok();
+}
+
 /// Without the hold, two mounts destroy each other's sales, and the drill must notice.
 #[test]
 fn sales_are_found_to_be_lost_on_a_shared_volume() {

@@ -2,20 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted};
+use super::postgres_text::Encoding;
+use super::{
+    Engine, Fault, MarkSink, Purpose, RowSink, Scope, Selection, Statement, plain_text,
+    postgres_frame, quoted,
+};
 use crate::sandbox::{self, Isolation};
-use crate::schema::{Catalogue, Column, Name, Table};
+use crate::schema::{Catalogue, Column, Name, Sequence, Table};
 use crate::value::{Value, printable};
 
 const TABLES: &str = include_str!("postgres_tables.sql");
 
 /// They decide how a value is printed, so the SQL sets them too.
-const FORMATS: [(&str, &str); 6] = [
+pub(super) const FORMATS: [(&str, &str); 6] = [
     ("datestyle", "ISO,YMD"),
     ("timezone", "UTC"),
     ("intervalstyle", "postgres"),
@@ -25,7 +29,7 @@ const FORMATS: [(&str, &str); 6] = [
 ];
 
 /// The cluster's own settings may name programs to run, and paths outside it, so none is read.
-const SETTINGS: [&str; 14] = [
+const SETTINGS: [&str; 16] = [
     "config_file=/dev/null",
     "exit_on_error=on",
     "log_min_messages=fatal",
@@ -35,11 +39,14 @@ const SETTINGS: [&str; 14] = [
     "fsync=off",
     "full_page_writes=off",
     "jit=off",
+    // Twice the largest segment that a log can have.
+    "min_wal_size=2GB",
+    "max_wal_size=2GB",
     "shared_buffers=32MB",
     "dynamic_shared_memory_type=sysv",
     "max_prepared_transactions=1000",
     "max_locks_per_transaction=256",
-    // A prepared transaction keeps its locks, and nobody is there to end it.
+    // A prepared transaction may have locked a catalogue.
     "lock_timeout=5s",
 ];
 
@@ -50,8 +57,8 @@ pub(super) struct Postgres {
     isolation: Isolation,
     program: PathBuf,
     folder: PathBuf,
-    /// Each database, with the encoding in which it is read.
-    databases: BTreeMap<String, &'static str>,
+    databases: BTreeMap<String, Encoding>,
+    pub(super) cluster: String,
 }
 
 type Fields = [Option<Vec<u8>>];
@@ -65,18 +72,44 @@ impl Postgres {
     ) -> Result<(Postgres, Catalogue)> {
         let program = find_program(isolation, &folder, shown)?;
         prepare(&folder)?;
-        let mut postgres = Postgres { isolation, program, folder, databases: BTreeMap::new() };
+        let mut postgres = Postgres {
+            isolation,
+            program,
+            folder,
+            databases: BTreeMap::new(),
+            cluster: String::new(),
+        };
         postgres.databases =
             postgres.find_databases(only).with_context(|| format!("{shown} will not recover"))?;
         ensure!(!postgres.databases.is_empty(), "{shown} has no database of that name");
         let mut catalogue = Catalogue::default();
-        for database in postgres.databases.keys() {
+        for database in &Vec::from_iter(postgres.databases.keys().cloned()) {
+            if postgres.databases[database] == Encoding::Unmapped {
+                let map = Encoding::map(postgres.ask_after(
+                    database,
+                    Encoding::FUNCTION,
+                    Encoding::QUERY,
+                )?)?;
+                postgres.databases.insert(database.clone(), map);
+            }
             for (kind, text) in postgres.ask(database, TABLES)? {
-                if kind == "prepared" {
+                if kind == "cluster" {
+                    postgres.cluster = text;
+                    continue;
+                } else if kind == "sequence" {
+                    let database = Some(database.clone());
+                    catalogue.sequences.push(Sequence { database, ..serde_json::from_str(&text)? });
+                    continue;
+                } else if kind == "prepared" {
                     let name = printable(&text);
                     let gap =
                         format!("The prepared transaction {name} is undecided, and not listed.");
                     catalogue.gaps.push(gap);
+                    // It keeps its locks, and nobody else is there to end it.
+                    let name = postgres.literal(&Value::Text(text.into()));
+                    let script =
+                        format!("{}ROLLBACK PREPARED {name};\n\n", postgres.preamble(database));
+                    postgres.run(database, sandbox::script(&script)?, &mut |_| Ok(()))?;
                     continue;
                 }
                 let table =
@@ -93,7 +126,7 @@ impl Postgres {
         Ok((postgres, catalogue))
     }
 
-    fn find_databases(&self, only: Option<&str>) -> Result<BTreeMap<String, &'static str>> {
+    fn find_databases(&self, only: Option<&str>) -> Result<BTreeMap<String, Encoding>> {
         let query = "SELECT datname, pg_encoding_to_char(encoding) FROM pg_database \
                      WHERE datname <> 'template0' AND datconnlimit <> -2";
         let mut doors = ["postgres", "template1"].into_iter().chain(only);
@@ -101,19 +134,22 @@ impl Postgres {
         let found =
             first.or_else(|error| doors.find_map(|it| self.ask(it, query).ok()).ok_or(error))?;
         let wanted = found.into_iter().filter(|(name, _)| only.is_none_or(|it| it == name));
-        // That one promises nothing about its bytes, so they cannot be converted.
-        let encoding = |own: String| if own == "SQL_ASCII" { "SQL_ASCII" } else { "UTF8" };
-        Ok(wanted.map(|(name, own)| (name, encoding(own))).collect())
+        Ok(wanted.map(|(name, own)| (name, Encoding::called(&own))).collect())
     }
 
-    /// Passes on each row of each query.
+    /// The start of a script. With -j, a semicolon and an empty line end a statement. No quoted name has a line's end in it.
+    fn preamble(&self, database: &str) -> String {
+        let encoding = self.databases.get(database).unwrap_or(&Encoding::Unknown);
+        format!("SET client_encoding = '{}';\n\n", encoding.of_statements())
+    }
+
+    /// Passes on each row that a `COPY` prints.
     fn run(
         &self,
         database: &str,
-        queries: &[String],
+        script: File,
         each_row: &mut dyn FnMut(&Fields) -> Result<()>,
     ) -> Result<()> {
-        let encoding = self.databases.get(database).unwrap_or(&"SQL_ASCII");
         let formats = FORMATS.map(|(name, value)| format!("{name}={value}"));
         let mut arguments = Vec::from(["--single", "-j", "-D"].map(OsStr::new));
         arguments.push(self.folder.as_os_str());
@@ -121,12 +157,8 @@ impl Postgres {
             arguments.extend(["-c", setting].map(OsStr::new));
         }
         arguments.extend(["--", database].map(OsStr::new));
-        // With -j, a semicolon and an empty line end a statement. No quoted name has a line's end in it.
-        let copies = queries.iter().map(|it| format!("COPY (\n{it}) TO STDOUT;\n\n"));
-        let script =
-            format!("SET client_encoding = '{encoding}';\n\n{}", String::from_iter(copies));
         let mut has_begun = false;
-        sandbox::run(self.isolation, &self.program, &arguments, &script, &mut |mut line| {
+        sandbox::run(self.isolation, &self.program, &arguments, script, &mut |mut line| {
             while let Some(rest) = line.strip_prefix(PROMPT) {
                 (line, has_begun) = (rest, true);
             }
@@ -139,51 +171,41 @@ impl Postgres {
 
     /// For a query of two texts.
     fn ask(&self, database: &str, query: &str) -> Result<Vec<(String, String)>> {
+        self.ask_after(database, "", query)
+    }
+
+    fn ask_after(&self, database: &str, first: &str, query: &str) -> Result<Vec<(String, String)>> {
         let mut rows = Vec::new();
-        self.run(database, &[query.into()], &mut |fields| {
-            let [Some(first), Some(second)] = fields else { bail!("postgres printed no row") };
-            let text = |it: &[u8]| String::from_utf8(it.into()).context("a name is not UTF-8");
-            rows.push((text(first)?, text(second)?));
+        self.ask_each(database, first, query, &mut |first, second| {
+            rows.push((first.into(), second.into()));
             Ok(())
         })?;
         Ok(rows)
     }
 
-    fn name(&self, name: &Name) -> String {
+    fn ask_each(
+        &self,
+        database: &str,
+        first: &str,
+        query: &str,
+        each_row: &mut dyn FnMut(&str, &str) -> Result<()>,
+    ) -> Result<()> {
+        let script = format!("{}{first}COPY (\n{query}) TO STDOUT;\n\n", self.preamble(database));
+        self.run(database, sandbox::script(&script)?, &mut |fields| {
+            let [Some(first), Some(second)] = fields else { bail!("postgres printed no row") };
+            let [first, second] =
+                [first, second].map(|it| str::from_utf8(it).context("a name is not UTF-8"));
+            each_row(first?, second?)
+        })
+    }
+
+    pub(super) fn name(&self, name: &Name) -> String {
         format!("{}.{}", self.identifier(&name.schema), self.identifier(&name.table))
     }
 
     /// Without the tables that inherit from it, which are compared by themselves.
-    fn only(&self, table: &Table) -> String {
+    pub(super) fn only(&self, table: &Table) -> String {
         format!("{}{}", if table.is_partitioned { "" } else { "ONLY " }, self.name(&table.name))
-    }
-
-    /// The foreign keys that the transaction could break: each child, its parent, and the condition that joins them.
-    fn links<'a>(&self, scope: &Scope<'a>) -> Vec<(&'a Table, &'a Table, String)> {
-        let is_changed = |table: &Table| scope.changed.iter().any(|it| it.name == table.name);
-        let all =
-            scope.all.iter().flat_map(|&child| child.references.iter().map(move |it| (child, it)));
-        let links = all.filter_map(|(child, reference)| {
-            let parent = *scope.all.iter().find(|it| it.name == reference.parent)?;
-            let pairs = reference.columns.iter().zip(&reference.to);
-            let pairs =
-                Vec::from_iter(pairs.map(|(own, to)| (self.identifier(own), self.identifier(to))));
-            let set =
-                String::from_iter(pairs.iter().map(|(own, _)| format!("c.{own} IS NOT NULL AND ")));
-            let joined = Vec::from_iter(pairs.iter().map(|(own, to)| format!("p.{to} = c.{own}")));
-            let (from, joined) = (self.only(parent), joined.join(" AND "));
-            let is_dangling = format!("{set}NOT EXISTS (SELECT FROM {from} p WHERE {joined})");
-            (is_changed(child) || is_changed(parent)).then_some((child, parent, is_dangling))
-        });
-        links.collect()
-    }
-
-    /// A query for the number of rows that refer to nothing. Some may have done so all along.
-    fn dangling(&self, scope: &Scope<'_>) -> String {
-        let counts = self.links(scope).into_iter().map(|(child, _, is_dangling)| {
-            format!("\n  + (SELECT count(*) FROM {} c WHERE {is_dangling})", self.only(child))
-        });
-        format!("(SELECT 0{})", String::from_iter(counts))
     }
 }
 
@@ -198,9 +220,11 @@ fn find_program(isolation: Isolation, folder: &Path, shown: &str) -> Result<Path
         [format!("/usr/lib/postgresql/{version}/bin"), format!("/usr/pgsql-{version}/bin")];
     let is_of_version = |program: &PathBuf| {
         let mut said = String::new();
-        let asked = sandbox::run(isolation, program, &["--version".as_ref()], "", &mut |line| {
-            said = String::from_utf8_lossy(line).into_owned();
-            Ok(())
+        let asked = sandbox::script("").and_then(|nothing| {
+            sandbox::run(isolation, program, &["--version".as_ref()], nothing, &mut |line| {
+                said = String::from_utf8_lossy(line).into_owned();
+                Ok(())
+            })
         });
         // If it cannot be run at all, the next step says why.
         asked.is_err() || said.contains(&format!(") {version}"))
@@ -258,7 +282,7 @@ fn unescape(field: &[u8]) -> Option<Vec<u8>> {
     Some(text)
 }
 
-fn value(column: Option<&Column>, field: &Option<Vec<u8>>) -> Value {
+fn value(column: Option<&Column>, field: &Option<Vec<u8>>, encoding: &Encoding) -> Value {
     let (Some(column), Some(text)) = (column, field) else { return Value::Null };
     match column
         .kind
@@ -270,13 +294,13 @@ fn value(column: Option<&Column>, field: &Option<Vec<u8>>) -> Value {
             Value::Number(String::from_utf8_lossy(text).into_owned())
         }
         "boolean" => Value::Boolean(text == b"true"),
-        _ => Value::Text(text.clone()),
+        _ => encoding.value(text),
     }
 }
 
 impl Engine for Postgres {
     fn list_rows(&self, selections: &[Selection<'_>], sink: &mut RowSink<'_>) -> Result<()> {
-        for database in self.databases.keys() {
+        for (database, encoding) in &self.databases {
             let here = selections.iter().filter(|it| it.table.database.as_ref() == Some(database));
             let here = Vec::from_iter(here);
             let queries = here.iter().enumerate().map(|(at, Selection { table, columns, .. })| {
@@ -285,15 +309,21 @@ impl Engine for Postgres {
                     None => ", NULL".into(),
                 };
                 let columns = String::from_iter(columns.iter().map(text));
-                format!("SELECT {at}{columns} FROM {}", self.only(table))
+                let (from, encoding) = (self.only(table), encoding.of_rows());
+                format!(
+                    "COPY (SELECT {at}{columns} FROM {from}) TO STDOUT (ENCODING '{encoding}');\n\n"
+                )
             });
-            self.run(database, &Vec::from_iter(queries), &mut |fields| {
+            let script = self.preamble(database) + &String::from_iter(queries);
+            self.run(database, sandbox::script(&script)?, &mut |fields| {
                 let [Some(at), fields @ ..] = fields else { bail!("postgres printed no row") };
                 let at: usize = str::from_utf8(at)?.parse()?;
                 let Selection { number, columns, .. } = here.get(at).context("no such table")?;
                 sink(
                     *number,
-                    &Vec::from_iter(columns.iter().zip(fields).map(|it| value(*it.0, it.1))),
+                    &Vec::from_iter(
+                        columns.iter().zip(fields).map(|it| value(*it.0, it.1, encoding)),
+                    ),
                 )
             })?;
         }
@@ -315,6 +345,12 @@ impl Engine for Postgres {
     fn literal(&self, value: &Value) -> String {
         if *value == Value::Null {
             return "NULL".into();
+        } else if let Value::Blob(bytes) = value {
+            // These are bytes of the database's own encoding.
+            return format!(
+                "E'{}'",
+                String::from_iter(bytes.iter().map(|it| format!("\\x{it:02x}")))
+            );
         } else if let Some(text) = plain_text(value.bytes()).filter(|it| !it.contains('\\')) {
             return quoted(text, "'");
         }
@@ -339,81 +375,55 @@ impl Engine for Postgres {
         }
     }
 
-    fn insert(&self, table: &Table, columns: &str, values: &str) -> String {
-        let name = self.name(&table.name);
-        format!("INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE VALUES ({values})")
+    fn values(&self, columns: &str, values: &str) -> String {
+        format!("({columns}) OVERRIDING SYSTEM VALUE VALUES ({values})")
     }
 
-    fn update(&self, table: &Table) -> String {
-        format!("UPDATE {}", self.only(table))
+    fn begin(&self, scope: &Scope<'_>, purpose: Purpose) -> String {
+        postgres_frame::begin(self, scope, purpose)
     }
 
-    fn delete(&self, table: &Table) -> String {
-        format!("DELETE FROM {}", self.only(table))
+    fn guarded(&self, statement: &Statement<'_>, purpose: Purpose) -> String {
+        postgres_frame::guarded(self, statement, purpose)
     }
 
-    fn guarded(&self, statement: &str, number: usize) -> String {
-        format!(
-            "WITH done AS ({statement} RETURNING 1)\n  \
-             INSERT INTO twinvol_guard (change) SELECT {number} FROM done HAVING count(*) <> 1;\n"
-        )
+    fn mark(&self, scope: &Scope<'_>) -> [String; 4] {
+        postgres_frame::mark(scope)
     }
 
-    fn begin(&self, scope: &Scope<'_>) -> String {
-        let mut sql = String::from("\\set ON_ERROR_STOP on\n\\set QUIET on\nBEGIN;\n");
-        let own = [
-            ("client_encoding", "UTF8"),
-            ("session_replication_role", "replica"),
-            ("lock_timeout", "10s"),
-            ("synchronous_commit", "on"),
-        ];
-        for (name, value) in own.into_iter().chain(FORMATS) {
-            sql += &format!("SET LOCAL {name} = '{value}';\n");
-        }
-        // Without the foreign keys' triggers, nothing else keeps a till from removing a parent meanwhile.
-        let linked = self.links(scope).into_iter().flat_map(|(child, parent, _)| [child, parent]);
-        let mut locked =
-            Vec::from_iter(linked.chain(scope.changed.clone()).map(|it| self.only(it)));
-        locked.sort();
-        locked.dedup();
-        if !locked.is_empty() {
-            sql += &format!("LOCK TABLE {} IN SHARE ROW EXCLUSIVE MODE;\n", locked.join(", "));
-        }
-        sql + &format!(
-            "CREATE TEMP TABLE {GUARD} ON COMMIT DROP;\n\
-             CREATE TEMP TABLE twinvol_dangling ON COMMIT DROP AS SELECT {} AS before;\n",
-            self.dangling(scope)
-        )
+    fn end(&self, _: &Scope<'_>, purpose: Purpose) -> String {
+        postgres_frame::end(purpose)
     }
 
-    fn commit(&self, scope: &Scope<'_>, highest: &[(&Column, i64)]) -> String {
-        let mut sql = format!(
-            "INSERT INTO twinvol_guard (dangling) SELECT 1 FROM twinvol_dangling WHERE {} > before;\n",
-            self.dangling(scope)
-        );
-        for table in scope
-            .all
-            .iter()
-            .filter(|it| scope.changed.iter().any(|changed| changed.name == it.name))
-        {
-            for names in &table.deferrable {
-                let columns = Vec::from_iter(names.iter().map(|it| self.identifier(it))).join(", ");
-                sql += &format!(
-                    "INSERT INTO twinvol_guard (change) SELECT 0 FROM {} \
-                     WHERE num_nulls({columns}) = 0 GROUP BY {columns} HAVING count(*) > 1;\n",
-                    self.only(table)
-                );
+    // It stops at any error.
+    fn try_out(
+        &self,
+        scope: &Scope<'_>,
+        script: File,
+        sink: &mut dyn FnMut(Fault, usize),
+    ) -> Result<()> {
+        let mut has_ended = false;
+        self.run(scope.database.unwrap_or_default(), script, &mut |fields| {
+            match fields {
+                [Some(word), Some(number)] => {
+                    let (fault, number) =
+                        Fault::parse(word, number).context("postgres printed no fault")?;
+                    sink(fault, number);
+                }
+                [Some(word)] => has_ended |= word == b"end",
+                _ => {}
             }
-        }
-        // Or the next sale would be given a number that has just been filled.
-        for (name, top) in highest.iter().filter_map(|(it, top)| Some((it.sequence.as_ref()?, top)))
-        {
-            sql += &format!(
-                "INSERT INTO twinvol_dangling SELECT setval(tableoid, {top}) FROM {} WHERE last_value <= {top};\n",
-                self.name(name)
-            );
-        }
-        sql + "COMMIT;\n"
+            Ok(())
+        })?;
+        ensure!(has_ended, "postgres ended early");
+        Ok(())
+    }
+
+    fn read_marks(&self, prefix: &str, sink: &mut MarkSink<'_>) -> Result<()> {
+        self.databases.keys().try_for_each(|database| {
+            let query = postgres_frame::marks(prefix);
+            self.ask_each(database, "", &query, &mut |name, line| sink(Some(database), name, line))
+        })
     }
 
     fn how_to_apply(&self, database: Option<&str>, file: &str) -> String {

@@ -1,5 +1,5 @@
--- One row of JSON for each table, as `schema::Table` reads it. Partitions count as their top table.
-WITH names AS (
+-- One row of JSON for each table and sequence, as `schema` reads them. Partitions count as their top table.
+WITH RECURSIVE names AS (
     SELECT c.oid, json_build_object('schema', n.nspname, 'table', c.relname) AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 ), uniques AS (
@@ -8,6 +8,9 @@ WITH names AS (
         JOIN pg_attribute ON attrelid = i.indrelid AND attnum = number
         WHERE place <= i.indnkeyatts ORDER BY place)) AS names
     FROM pg_index i WHERE i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
+), object_types (id) AS (
+    SELECT 'oid'::regtype::oid
+    UNION SELECT y.oid FROM pg_type y JOIN object_types ON id = y.typbasetype OR (id = y.typelem AND y.typlen = -1)
 ), hidden_ties (id) AS (
     SELECT tgrelid::regclass FROM pg_trigger WHERE tgenabled IN ('A', 'R')
     UNION SELECT ev_class FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')
@@ -27,6 +30,7 @@ SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_bui
     'columns', ARRAY(
         SELECT json_build_object(
             'name', a.attname, 'type', format_type(a.atttypid, a.atttypmod), 'not_null', a.attnotnull,
+            'is_object', a.atttypid IN (SELECT id FROM object_types),
             'sequence', (
                 SELECT names.name FROM pg_sequence s JOIN names ON names.oid = s.seqrelid
                 WHERE s.seqincrement > 0 AND s.seqrelid IN (
@@ -40,7 +44,6 @@ SELECT CASE t.relpersistence WHEN 'u' THEN 'unlogged' ELSE 'table' END, json_bui
         WHERE a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
         ORDER BY a.attnum),
     'uniques', ARRAY(SELECT names FROM uniques WHERE indrelid = t.oid ORDER BY indisprimary DESC, indkey::text),
-    'deferrable', ARRAY(SELECT names FROM uniques WHERE indrelid = t.oid AND NOT indimmediate),
     'has_other_uniques', EXISTS (
         SELECT FROM pg_index WHERE indrelid = t.oid
             AND (indisexclusion OR indisunique AND (indpred IS NOT NULL OR indexprs IS NOT NULL))),
@@ -75,4 +78,9 @@ WHERE t.relkind IN ('r', 'p') AND t.relpersistence <> 't' AND (NOT t.relispartit
     AND (n.nspname NOT IN ('pg_catalog', 'information_schema') OR t.relname = 'pg_largeobject')
 UNION ALL
 SELECT 'prepared', gid FROM pg_prepared_xacts WHERE database = current_database()
+UNION ALL
+SELECT 'sequence', json_build_object('name', name, 'last', pg_sequence_last_value(oid))::text
+FROM pg_class JOIN names USING (oid) WHERE relkind = 'S' AND relpersistence <> 't'
+UNION ALL
+SELECT 'cluster', system_identifier::text FROM pg_control_system()
 ORDER BY 1, 2

@@ -1,16 +1,19 @@
 //! SQLite, through `sqlite3`. Opening the file replays its log, or rolls back its journal.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 
-use super::{Engine, GUARD, RowSink, Scope, Selection, plain_text, quoted, sqlite_indexes};
+use super::{
+    Engine, Fault, MarkSink, Purpose, RowSink, Scope, Selection, Statement, plain_text, quoted,
+    sqlite_frame, sqlite_indexes,
+};
 use crate::sandbox::{self, Isolation};
-use crate::schema::{Catalogue, Column, Name, Table, Trigger, Upkeep};
+use crate::schema::{Catalogue, Column, Name, Sequence, Table};
 use crate::super_journal::{self, Outcome};
 use crate::value::{Value, printable};
 
@@ -28,6 +31,8 @@ pub(super) struct Sqlite {
     program: PathBuf,
     file: PathBuf,
     encoding: Encoding,
+    /// What `sqlite_frame::FOREIGN_KEYS` gives.
+    pub(super) foreign_keys: String,
 }
 
 impl Sqlite {
@@ -47,14 +52,28 @@ impl Sqlite {
             ensure!(!is_link, "{shown}{ending} is a symbolic link, so its sales cannot be read");
         }
         let last_commit = super_journal::decide(root, &beside("-journal"))?;
-        let mut sqlite = Sqlite { isolation, program, file, encoding: Encoding::Utf8 };
-        let found = sqlite.ask(&format!("PRAGMA encoding;\n{TABLES}"));
-        let found = found.with_context(|| format!("{shown} will not recover"))?;
-        let (encoding, tables) = found.split_first().context("sqlite3 printed nothing")?;
-        if encoding != "UTF-8" {
-            sqlite.encoding = Encoding::Utf16 { is_big_endian: encoding.ends_with("be") };
+        let mut sqlite = Sqlite {
+            isolation,
+            program,
+            file,
+            encoding: Encoding::Utf8,
+            foreign_keys: String::new(),
+        };
+        let script = format!("PRAGMA encoding;\nSELECT {};\n{TABLES}", sqlite_frame::FOREIGN_KEYS);
+        let mut found = Vec::new();
+        let asked = sqlite.run(sandbox::script(&script)?, &mut |line| {
+            found.push(line.to_vec());
+            Ok(())
+        });
+        asked.with_context(|| format!("{shown} will not recover"))?;
+        let [encoding, foreign_keys, tables @ ..] = &found[..] else {
+            bail!("sqlite3 printed nothing")
+        };
+        if encoding != b"UTF-8" {
+            sqlite.encoding = Encoding::Utf16 { is_big_endian: encoding.ends_with(b"be") };
         }
-        let tables = tables.iter().map(|it| serde_json::from_str(it)).collect::<Result<_, _>>()?;
+        sqlite.foreign_keys = str::from_utf8(foreign_keys)?.into();
+        let tables = tables.iter().map(|it| read_table(it)).collect::<Result<_>>()?;
         let mut catalogue =
             Catalogue { tables, commits: sqlite.commits()?, ..Catalogue::default() };
         if last_commit == Some(Outcome::Unknown) {
@@ -74,6 +93,7 @@ impl Sqlite {
             Err(error) => catalogue.gaps.push(format!("It was not checked for damage: {error}")),
         }
         sqlite_indexes::describe(&sqlite, &mut catalogue)?;
+        catalogue.sequences = sqlite.sequences(&catalogue.tables)?;
         Ok((sqlite, catalogue))
     }
 
@@ -84,7 +104,29 @@ impl Sqlite {
         Ok(u32::from_be_bytes(counter))
     }
 
-    fn run(&self, script: &str, each_line: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    fn has_table(&self, name: &str) -> Result<bool> {
+        Ok(!self
+            .ask(&format!("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = '{name}';"))?
+            .is_empty())
+    }
+
+    /// A table has no row in `sqlite_sequence` before its first insert, so each that may get one is listed.
+    fn sequences(&self, tables: &[Table]) -> Result<Vec<Sequence>> {
+        if !self.has_table("sqlite_sequence")? {
+            return Ok(Vec::new());
+        }
+        let rows = self.ask("SELECT json_array(name, max(CAST(seq AS INTEGER))) FROM sqlite_sequence GROUP BY name;")?;
+        let rows = rows.iter().map(|it| serde_json::from_str::<(String, Option<i64>)>(it));
+        let rows = rows.collect::<Result<BTreeMap<_, _>, _>>()?;
+        let sequence = |Table { name, .. }: &Table| Sequence {
+            database: None,
+            name: Name::clone(name),
+            last: rows.get(&name.table).copied().flatten(),
+        };
+        Ok(tables.iter().map(sequence).collect())
+    }
+
+    fn run(&self, script: File, each_line: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
         let flags = ["-batch", "-bail", "-safe", "-init", "/dev/null", "-tabs"].map(AsRef::as_ref);
         let arguments = [&flags[..], &[self.file.as_os_str()]].concat();
         sandbox::run(self.isolation, &self.program, &arguments, script, each_line)
@@ -92,7 +134,7 @@ impl Sqlite {
 
     pub(super) fn ask(&self, script: &str) -> Result<Vec<String>> {
         let mut lines = Vec::new();
-        self.run(script, &mut |line| {
+        self.run(sandbox::script(script)?, &mut |line| {
             lines.push(String::from_utf8_lossy(line).into_owned());
             Ok(())
         })?;
@@ -101,7 +143,10 @@ impl Sqlite {
 
     /// A letter for the type, and then the value in a form that `sqlite3` prints whole.
     fn expression(&self, column: Option<&Column>) -> String {
-        let Some(it) = column.map(|it| self.identifier(&it.name)) else { return "'-'".into() };
+        // Without its table, SQLite would take a name that it does not know for a string.
+        let Some(it) = column.map(|it| format!("t.{}", self.identifier(&it.name))) else {
+            return "'-'".into();
+        };
         format!(
             "CASE typeof({it}) WHEN 'text' THEN 't' || hex({it}) WHEN 'null' THEN '-' \
              WHEN 'blob' THEN 'b' || hex({it}) ELSE 'n' || quote({it}) END"
@@ -123,40 +168,33 @@ impl Sqlite {
             _ => bail!("sqlite3 printed something that is no value"),
         })
     }
-
-    fn name(&self, table: &Table) -> String {
-        format!("main.{}", self.identifier(&table.name.table))
-    }
 }
 
-/// A query for the number of rows that refer to nothing. Some may have done so all along.
-fn dangling(scope: &Scope<'_>) -> String {
-    let is_changed = |name: &Name| scope.changed.iter().any(|it| it.name == *name);
-    let children = scope.all.iter().filter(|child| {
-        child.references.iter().any(|it| is_changed(&child.name) || is_changed(&it.parent))
-    });
-    let counts = children.map(|it| {
-        format!(
-            " + (SELECT count(*) FROM pragma_foreign_key_check({}))",
-            quoted(&it.name.table, "'")
-        )
-    });
-    format!("(SELECT 0{})", String::from_iter(counts))
-}
-
-/// Those that keep an index of a changed table.
-fn triggers<'a>(scope: &Scope<'a>) -> BTreeSet<&'a Trigger> {
-    let on = |table| scope.indexes.iter().flat_map(move |it| it.triggers_on(table));
-    scope.changed.iter().copied().flat_map(on).collect()
+/// Refuses a name that would not reach `sqlite3` as it is.
+fn read_table(line: &[u8]) -> Result<Table> {
+    let table: Table = serde_json::from_str(&String::from_utf8_lossy(line))?;
+    let mut names =
+        table.columns.iter().map(|it| &it.name).chain(std::iter::once(&table.name.table));
+    // It drops a carriage return at the end of a line.
+    ensure!(
+        str::from_utf8(line).is_ok() && !names.any(|it| it.contains("\r\n")),
+        "the table {} has a name or a type that is not UTF-8, or has a line's end in it, so it \
+         cannot be compared; use `twinvol mount` and your own tools",
+        table.title()
+    );
+    Ok(table)
 }
 
 impl Engine for Sqlite {
     fn list_rows(&self, selections: &[Selection<'_>], sink: &mut RowSink<'_>) -> Result<()> {
         let queries = selections.iter().map(|Selection { number, table, columns }| {
             let columns = Vec::from_iter(columns.iter().map(|it| self.expression(*it))).join(", ");
-            format!("SELECT {number}, {columns} FROM {} NOT INDEXED;\n", self.name(table))
+            format!(
+                "SELECT {number}, {columns} FROM {} AS t NOT INDEXED;\n",
+                sqlite_frame::name(&table.name)
+            )
         });
-        self.run(&String::from_iter(queries), &mut |line| {
+        self.run(sandbox::script(&String::from_iter(queries))?, &mut |line| {
             let mut fields = line.split(|&it| it == b'\t');
             let number = str::from_utf8(fields.next().unwrap_or_default())?.parse()?;
             sink(number, &fields.map(|it| self.parse(it)).collect::<Result<Vec<_>>>()?)
@@ -190,55 +228,59 @@ impl Engine for Sqlite {
         format!("{column} IS {} COLLATE BINARY", self.literal(value))
     }
 
-    // A table's own ON CONFLICT REPLACE would otherwise overwrite one of the winner's rows.
-    fn insert(&self, table: &Table, columns: &str, values: &str) -> String {
-        format!("INSERT OR ROLLBACK INTO {} ({columns}) VALUES ({values})", self.name(table))
+    fn values(&self, columns: &str, values: &str) -> String {
+        format!("({columns}) VALUES ({values})")
     }
 
-    fn update(&self, table: &Table) -> String {
-        format!("UPDATE OR ROLLBACK {}", self.name(table))
+    fn begin(&self, scope: &Scope<'_>, purpose: Purpose) -> String {
+        sqlite_frame::begin(self, scope, purpose)
     }
 
-    fn delete(&self, table: &Table) -> String {
-        format!("DELETE FROM {}", self.name(table))
+    fn guarded(&self, statement: &Statement<'_>, purpose: Purpose) -> String {
+        sqlite_frame::guarded(statement, purpose)
     }
 
-    fn guarded(&self, statement: &str, number: usize) -> String {
-        format!(
-            "{statement};\n\
-             INSERT OR ROLLBACK INTO twinvol_guard (change) SELECT {number} WHERE changes() <> 1;\n"
-        )
+    fn mark(&self, scope: &Scope<'_>) -> [String; 4] {
+        sqlite_frame::mark(scope)
     }
 
-    fn begin(&self, scope: &Scope<'_>) -> String {
-        format!(
-            ".bail on\n.timeout 10000\n.once /dev/null\n.dbconfig enable_trigger off\n\
-             PRAGMA foreign_keys = off;\nPRAGMA synchronous = EXTRA;\nBEGIN IMMEDIATE;\nCREATE TEMP TABLE {GUARD};\n\
-             CREATE TEMP TABLE twinvol_dangling AS SELECT {} AS before;\n{}",
-            dangling(scope),
-            String::from_iter(triggers(scope).iter().map(|it| &it.create[..]))
-        )
+    fn end(&self, scope: &Scope<'_>, purpose: Purpose) -> String {
+        sqlite_frame::end(scope, purpose)
     }
 
-    // AUTOINCREMENT keeps up by itself.
-    fn commit(&self, scope: &Scope<'_>, _: &[(&Column, i64)]) -> String {
-        let mut upkeep = String::new();
-        for trigger in triggers(scope) {
-            upkeep += &format!("DROP TRIGGER temp.{};\n", self.identifier(&trigger.name));
-        }
-        for index in scope.indexes.iter().filter(|it| it.upkeep == Upkeep::Rebuild) {
-            if scope.changed.iter().any(|it| index.may_be_made_from(it)) {
-                let name = self.identifier(&index.name);
-                upkeep += &format!("INSERT INTO main.{name} ({name}) VALUES ('rebuild');\n");
+    // Each statement that is refused makes its exit status 1, so only its last line counts.
+    fn try_out(
+        &self,
+        _: &Scope<'_>,
+        script: File,
+        sink: &mut dyn FnMut(Fault, usize),
+    ) -> Result<()> {
+        let mut has_ended = false;
+        let ran = self.run(script, &mut |line| {
+            match Vec::from_iter(line.split(|&it| it == b'\t'))[..] {
+                [word, number] => {
+                    let (fault, number) =
+                        Fault::parse(word, number).context("sqlite3 printed no fault")?;
+                    sink(fault, number);
+                }
+                _ => has_ended |= line == b"end",
             }
+            Ok(())
+        });
+        if has_ended { Ok(()) } else { ran.and(Err(anyhow!("sqlite3 ended early"))) }
+    }
+
+    fn read_marks(&self, prefix: &str, sink: &mut MarkSink<'_>) -> Result<()> {
+        if !self.has_table("twinvol_applied")? {
+            return Ok(());
         }
-        format!(
-            "{upkeep}INSERT OR ROLLBACK INTO twinvol_guard (dangling) \
-             SELECT 1 FROM twinvol_dangling WHERE {} > before;\n\
-             DROP TABLE temp.twinvol_guard;\nDROP TABLE temp.twinvol_dangling;\nCOMMIT;\n\
-             .once /dev/null\n.dbconfig enable_trigger on\n",
-            dangling(scope)
-        )
+        let query =
+            format!("SELECT mark, change FROM twinvol_applied WHERE mark GLOB '{prefix}*';");
+        self.run(sandbox::script(&query)?, &mut |line| {
+            let (name, line) =
+                str::from_utf8(line)?.split_once('\t').context("sqlite3 printed no mark")?;
+            sink(None, name, line)
+        })
     }
 
     fn how_to_apply(&self, _: Option<&str>, file: &str) -> String {

@@ -108,6 +108,14 @@ pub(super) fn describe(sqlite: &Sqlite, catalogue: &mut Catalogue) -> Result<()>
         let entry: Entry = serde_json::from_str(&line)?;
         schema.push(Entry { words: words(&entry.sql), ..entry });
     }
+    // Only a table's text shows this.
+    for entry in schema.iter().filter(|it| it.words.iter().any(|word| word == "autoincrement")) {
+        let tables = catalogue
+            .tables
+            .iter_mut()
+            .filter(|it| entry.kind == "table" && it.name.table == entry.name);
+        tables.for_each(|it| it.reuses_keys = false);
+    }
     for entry in schema.iter().filter(|it| it.is_virtual()) {
         Virtual { sqlite, schema: &schema, entry }.add_to(catalogue)?;
     }
@@ -224,6 +232,10 @@ impl Virtual<'_> {
     fn copy(&self, trigger: &Entry, catalogue: &Catalogue) -> Option<Trigger> {
         let table =
             find(catalogue, &trigger.table).filter(|_| trigger.uses_only_its_row(self.schema))?;
+        // Its text was not UTF-8, so a copy would be another trigger.
+        if trigger.sql.contains(char::REPLACEMENT_CHARACTER) {
+            return None;
+        }
         let create =
             format!("CREATE TEMP TRIGGER {}\n;\n", trigger.sql.strip_prefix("CREATE TRIGGER ")?);
         let name = quoted(&table.name.table, "\"");

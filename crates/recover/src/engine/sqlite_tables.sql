@@ -12,6 +12,9 @@ SELECT json_object(
     'name', json_object('schema', 'main', 'table', t.name),
     'is_internal', json(iif(t.type = 'shadow', 'true', 'false')),
     'has_primary_key', json(iif(EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk), 'true', 'false')),
+    'reuses_keys', json(iif(
+        EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk)
+        AND NOT EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk'), 'true', 'false')),
     'has_other_uniques', json(iif(EXISTS (
         SELECT 1 FROM pragma_index_list(t.name) AS i
         WHERE i."unique" AND (i.partial OR EXISTS (SELECT 1 FROM pragma_index_info(i.name) WHERE name IS NULL))
@@ -36,6 +39,9 @@ SELECT json_object(
                 'parent', json_object('schema', 'main', 'table', p.name),
                 'columns', json_group_array(f."from"),
                 'to', json_group_array(c.name),
+                'collations', json_group_array(coalesce((
+                    SELECT k.coll FROM pragma_index_list(p.name) AS i, pragma_index_xinfo(i.name) AS k
+                    WHERE i."unique" AND k.key AND k.name = c.name ORDER BY upper(k.coll) = 'BINARY'), 'BINARY')),
                 'spelt_alike', json_group_array(CASE
                     WHEN EXISTS (
                         SELECT 1 FROM pragma_index_list(p.name) AS i, pragma_index_xinfo(i.name) AS k
@@ -55,4 +61,5 @@ SELECT json_object(
             GROUP BY f.id)))
 FROM pragma_table_list AS t
 WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name NOT LIKE 'sqlite\_%' ESCAPE '\'
+    AND t.name <> 'twinvol_applied'
 ORDER BY t.name;

@@ -16,6 +16,7 @@ pub(super) fn write_change(
     Compared { table, key, .. }: &Compared<'_>,
     rows: &Rows,
     conflict: Option<Conflict>,
+    is_applied: bool,
 ) -> Result<()> {
     let (database, name, kind) =
         (json!(table.database), json!(table.short_name()), json!(rows.kind()));
@@ -32,7 +33,12 @@ pub(super) fn write_change(
             None => out.write_all(b"null")?,
         }
     }
-    Ok(write!(out, r#","conflict":{},"reason":{}}}"#, conflict.is_some(), json!(conflict))?)
+    Ok(write!(
+        out,
+        r#","conflict":{},"reason":{},"applied":{is_applied}}}"#,
+        conflict.is_some(),
+        json!(conflict)
+    )?)
 }
 
 fn write_row(

@@ -13,17 +13,18 @@ use anyhow::{Context, Result};
 use crate::Database;
 use crate::case::{Case, Folder, Origin};
 use crate::change::{Changes, Conflict};
-use crate::engine::Engine;
 use crate::plan::Plan;
 use crate::progress::Progress;
-use crate::schema::Catalogue;
+use crate::transaction::Transactions;
 
 pub(crate) struct Findings<'a> {
     pub(crate) origin: Origin,
     pub(crate) database: &'a Database,
     pub(crate) plan: &'a Plan<'a>,
     pub(crate) changes: &'a Changes,
-    pub(crate) winner: &'a Catalogue,
+    pub(crate) transactions: &'a Transactions<'a>,
+    /// Those that the plan and the conflicts do not show.
+    pub(crate) gaps: Vec<String>,
 }
 
 /// Of one table.
@@ -32,6 +33,8 @@ struct Tally {
     /// By `Kind`.
     kinds: [u64; 3],
     conflicts: BTreeMap<Conflict, u64>,
+    /// By an earlier SQL. They are listed as they were then, without a conflict.
+    applied: u64,
     file: String,
 }
 
@@ -47,7 +50,6 @@ impl Tally {
 
 pub(crate) fn write(
     findings: Findings<'_>,
-    engine: &dyn Engine,
     mut folder: Folder,
     progress: &Progress,
 ) -> Result<(Case, String)> {
@@ -55,13 +57,13 @@ pub(crate) fn write(
     let write_all = || {
         let tallies = write_lists(&findings, &mut folder, progress)?;
         progress.begin("Writing the SQL", None);
-        let commands = sql::write(&findings, &tallies, engine, &mut folder)?;
+        let commands = sql::write(&findings, &mut folder)?;
         let case = Case {
             origin: findings.origin.clone(),
             path: findings.database.path().display().to_string(),
             changes: tallies.iter().map(Tally::changes).sum(),
             conflicts: tallies.iter().map(Tally::in_conflict).sum(),
-            gaps: gaps(findings.plan, &tallies),
+            gaps: [gaps(findings.plan, &tallies), findings.gaps.clone()].concat(),
             files: BTreeMap::new(),
         };
         let summary = summary::compose(&case, findings.plan, &tallies, &commands);
@@ -92,9 +94,12 @@ fn write_lists(
             tally.file = name;
         }
         tally.kinds[rows.kind() as usize] += 1;
+        let is_applied = conflict == Some(Conflict::Applied);
+        let conflict = conflict.filter(|_| !is_applied);
+        tally.applied += u64::from(is_applied);
         conflict.inspect(|it| *tally.conflicts.entry(*it).or_default() += 1);
         list.write_all(if number == 0 { b"\n" } else { b",\n" })?;
-        json::write_change(&mut list, number + 1, compared, rows, conflict)?;
+        json::write_change(&mut list, number + 1, compared, rows, conflict, is_applied)?;
         csv::write_change(sheet.as_mut().expect("it was made"), number + 1, rows, conflict)?;
         progress.count();
         Ok(())
@@ -119,6 +124,7 @@ fn gaps(plan: &Plan<'_>, tallies: &[Tally]) -> Vec<String> {
             Conflict::WinnersSchema,
             Conflict::Replaced,
             Conflict::Internal,
+            Conflict::LargeObject,
             Conflict::Unforeseen,
             Conflict::Index,
             Conflict::UnlikeKey,

@@ -36,8 +36,19 @@ pub(super) fn compose(
             lines.push(format!("{title:width$} {counts}  {}", tally.file));
         }
     }
+    let applied: u64 = tallies.iter().map(|it| it.applied).sum();
+    if applied > 0 {
+        lines.push(format!(
+            "\nAn earlier SQL has put back {applied} of them. Do not enter those again."
+        ));
+    }
     if *conflicts > 0 {
-        lines.push("\nThe conflicts get no SQL. Enter them through the application:".into());
+        let which = if applied > 0 {
+            "those that were not entered from the earlier folder"
+        } else {
+            "them"
+        };
+        lines.push(format!("\nThe conflicts get no SQL. Enter {which} through the application:"));
         for (title, tally) in &changed {
             let reasons = tally.conflicts.iter();
             lines.extend(
@@ -46,7 +57,7 @@ pub(super) fn compose(
         }
     }
     if !commands.is_empty() {
-        let count = changes - conflicts;
+        let count = changes - conflicts - applied;
         lines.push(format!(
             "\nTo apply the {count} without a conflict to the live database, in this folder:"
         ));

@@ -29,13 +29,14 @@ fn fetch(version: &Uri, file: &Path) -> Result<()> {
 
 /// Runs the statements, writes the file back if they changed it, and returns what they printed.
 pub(super) fn run(volume: &Uri, sql: &str) -> Result<String> {
-    let (file, mut script) = (tempfile::NamedTempFile::new()?, tempfile::tempfile()?);
-    fetch(volume, file.path())?;
+    let (folder, mut script) = (tempfile::tempdir()?, tempfile::tempfile()?);
+    let file = folder.path().join(FILE);
+    fetch(volume, &file)?;
     let before = fs::read(&file)?;
     script.write_all(sql.as_bytes())?;
     script.rewind()?;
     let mut sqlite = Command::new("sqlite3");
-    let output = sqlite.args(["-init", "/dev/null"]).arg(file.path()).stdin(script).output()?;
+    let output = sqlite.args(["-init", "/dev/null"]).arg(&file).stdin(script).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     let after = fs::read(&file)?;
     if after != before {

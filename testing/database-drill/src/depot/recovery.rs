@@ -11,6 +11,7 @@ use super::{Depot, list};
 use crate::bookings::{self, Books};
 use crate::databases::{Database, Databases};
 use crate::ledger::Sales;
+use crate::oddities::{self, Oddities};
 use crate::score::Promise;
 use crate::shell::require;
 
@@ -22,13 +23,24 @@ const DATABASES: [(Database, [&str; 2]); 2] = [
 /// For each of those.
 type Ledgers = [Books; 2];
 
-/// The clerks sell all the while, so each power loss strikes in mid-sale.
 pub(crate) fn play(depot: &mut Depot, winner: Side) -> Result<()> {
+    play_with(depot, winner, &[])
+}
+
+pub(crate) fn play_with_oddities(depot: &mut Depot, winner: Side) -> Result<()> {
+    play_with(depot, winner, &DATABASES.map(|(it, _)| (it, oddities::of(it))))
+}
+
+/// The clerks sell all the while, so each power loss strikes in mid-sale.
+fn play_with(depot: &mut Depot, winner: Side, odd: &[(Database, &Oddities)]) -> Result<()> {
     let (loser, mut base) = (winner.other(), Ledgers::default());
     depot.open(winner)?;
     depot.go_idle(winner)?;
     for (database, _) in DATABASES {
         depot.databases(winner)?.query(database, bookings::SCHEMA)?;
+    }
+    for (database, it) in odd {
+        depot.databases(winner)?.query(*database, it.base)?;
     }
     depot.keep_books(winner, &mut base)?;
     depot.close_or_crash(winner);
@@ -39,6 +51,12 @@ pub(crate) fn play(depot: &mut Depot, winner: Side) -> Result<()> {
     let mut books = [base.clone(), base.clone()];
     for side in [winner, loser] {
         depot.open(side)?;
+        for (database, it) in odd {
+            depot.office(side).context("nothing is mounted")?.rest()?;
+            depot
+                .databases(side)?
+                .query(*database, if side == winner { it.winner } else { it.loser })?;
+        }
         depot.keep_books(side, &mut books[side.index()])?;
     }
     for side in [loser, depot.any_side()] {
@@ -90,6 +108,13 @@ pub(crate) fn play(depot: &mut Depot, winner: Side) -> Result<()> {
         let (side, case) = (depot.any_side(), case.to_string_lossy());
         let words = ["settle", copy["id"].as_str().unwrap_or_default(), "--evidence", &case];
         require(depot.run(side, &words)?).context(Promise::ListsExactly)?;
+    }
+    for (database, it) in odd {
+        let found =
+            depot.databases(winner)?.query(*database, it.query).context(Promise::AppliesOnce)?;
+        depot.check(Promise::AppliesOnce, found == it.expected, || {
+            format!("{database:?} has {found}")
+        });
     }
     // The round's audit now looks for them in the volume itself.
     depot.ledger.lock().volume(winner).extend(sold);

@@ -1,0 +1,143 @@
+//! Keys that a side may have given to another row.
+//!
+//! Without `AUTOINCREMENT`, SQLite numbers a new row one above the highest. So a void of the last sale and
+//! a new sale look like an update, and the other side's payment for the first would go to the second.
+//! An updated row is a *suspect* unless that side shows that it was never gone:
+//!
+//! - it has kept a higher row of that table unchanged, or
+//! - it has kept rows that refer to it, more than a new sale could repeat by chance.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::Result;
+
+use crate::lines::Lines;
+use crate::plan::Plan;
+use crate::value::{self, Row};
+use crate::walk::Walk;
+
+/// So many rows whose own keys could have come again too count as much as one whose key could not.
+const WITNESSES: usize = 10;
+
+/// A table's number, and a key of it.
+pub(crate) type Parent = (usize, i64);
+
+pub(crate) struct Suspects {
+    /// For each table, the columns that hold such a key through one foreign key or several, each with that key's table.
+    carriers: Vec<BTreeSet<(usize, usize)>>,
+    /// Whether the loser, and whether the winner, may have reused it.
+    sides: HashMap<Parent, [bool; 2]>,
+}
+
+fn number(value: &value::Value) -> Option<i64> {
+    String::from_utf8_lossy(&value::loosely(value)).trim().parse().ok()
+}
+
+fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
+    let mut links = Vec::new();
+    for (child, table) in plan.tables.iter().map(|it| it.table).enumerate() {
+        for reference in &table.references {
+            let Some(parent) = plan.number_of(table, &reference.parent) else { continue };
+            links.extend(reference.columns.iter().zip(&reference.to).filter_map(|(own, to)| {
+                Some((child, table.column(own)?, parent, plan.tables[parent].table.column(to)?))
+            }));
+        }
+    }
+    let mut carriers = vec![BTreeSet::new(); plan.tables.len()];
+    loop {
+        let mut has_grown = false;
+        for &(child, own, parent, to) in &links {
+            let is_key = plan.tables[parent].table.reuses_keys && plan.tables[parent].key == [to];
+            let carried = carriers[parent].iter().filter(|it: &&(usize, usize)| it.0 == to);
+            for origin in Vec::from_iter(carried.map(|it| it.1).chain(is_key.then_some(parent))) {
+                has_grown |= carriers[child].insert((own, origin));
+            }
+        }
+        if !has_grown {
+            return carriers;
+        }
+    }
+}
+
+impl Suspects {
+    pub(crate) fn find(plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<Suspects> {
+        let mut suspects = Suspects { carriers: find_carriers(plan), sides: HashMap::new() };
+        let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
+        if plan.has_base && !parents.is_empty() {
+            suspects.add_highest_updates(plan, versions, &parents)?;
+        }
+        if !suspects.sides.is_empty() {
+            suspects.clear_by_witnesses(plan, versions)?;
+        }
+        Ok(suspects)
+    }
+
+    fn add_highest_updates(
+        &mut self,
+        plan: &Plan<'_>,
+        versions: &[Lines; 3],
+        parents: &BTreeSet<usize>,
+    ) -> Result<()> {
+        let mut updated = vec![[Vec::new(), Vec::new()]; plan.tables.len()];
+        Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
+            if base.is_empty() || !parents.contains(&table) {
+                return Ok(());
+            }
+            for (row, updated) in sides.into_iter().zip(&mut updated[table]) {
+                // Only keys without a sign come in the order of their values.
+                if row == base && !key.contains(&b'-') {
+                    updated.clear();
+                } else if row != base && !row.is_empty() {
+                    updated.extend(number(&value::decode(base)[plan.tables[table].key[0]]));
+                }
+            }
+            Ok(())
+        })?;
+        for (table, sides) in updated.into_iter().enumerate() {
+            for (side, keys) in sides.into_iter().enumerate() {
+                keys.into_iter()
+                    .for_each(|it| self.sides.entry((table, it)).or_default()[side] = true);
+            }
+        }
+        Ok(())
+    }
+
+    fn clear_by_witnesses(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
+        let mut witnesses = HashMap::<Parent, [usize; 2]>::new();
+        Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
+            if base.is_empty() || self.carriers[table].is_empty() {
+                return Ok(());
+            }
+            let compared = &plan.tables[table];
+            let could_come_again = compared.table.reuses_keys
+                || self.carriers[table].iter().any(|it| compared.key.contains(&it.0));
+            for parent in self.referred_to_by(table, &value::decode(base)) {
+                let counts = witnesses.entry(parent).or_default().iter_mut().zip(sides);
+                counts
+                    .filter(|it| it.1 == base)
+                    .for_each(|it| *it.0 += if could_come_again { 1 } else { WITNESSES });
+            }
+            Ok(())
+        })?;
+        for (parent, counts) in witnesses {
+            self.sides
+                .entry(parent)
+                .and_modify(|it| *it = [0, 1].map(|side| it[side] && counts[side] < WITNESSES));
+        }
+        self.sides.retain(|_, it| it.contains(&true));
+        Ok(())
+    }
+
+    pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {
+        let carriers = self.carriers[table].iter().filter(|_| !self.sides.is_empty());
+        let parents =
+            carriers.filter_map(|&(column, parent)| Some((parent, number(&row[column])?)));
+        parents.filter(|it| self.sides.contains_key(it))
+    }
+
+    /// Whether the loser, and whether the winner, may have reused this row's key.
+    pub(crate) fn of(&self, table: usize, key: &value::Value) -> Option<(Parent, [bool; 2])> {
+        let parent = (table, number(Some(key).filter(|_| !self.sides.is_empty())?)?);
+        Some((parent, *self.sides.get(&parent)?))
+    }
+}

@@ -1,0 +1,26 @@
+# Q26: `recover`'s SQL ties a row to another sale, or another large object
+
+Status: fixed
+Found by: an independent tester, before any release had it.
+
+## How it showed
+
+The winner voided its last sale, and SQLite gave that rowid to the next. The loser's payment was booked on that. In PostgreSQL, a row came back with the oid of the winner's large object.
+
+## Cause
+
+A delete and an insert looked like an update. An oid was taken for a plain number.
+
+## Fix
+
+An updated row of a table without `AUTOINCREMENT` is a suspect, unless that side has kept a higher row unchanged, or enough rows that refer to it. What the other side wrote for a suspect is `key_maybe_reused`. A row that gets a new oid is `large_object`.
+
+Suspecting every updated parent would hold back all the sales of a till whose row has a counter. The rule is not exact: a side that makes a higher row, or ten rows that refer to the sale, again with just the same values passes it. Nor does it see keys that the application gives out twice.
+
+## Test
+
+`a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`, `a_row_that_names_a_new_large_object_gets_no_sql`
+
+## Cost
+
+Up to two more passes over the sorted rows. A payment for the very last sale of the base is a conflict if the winner has updated that sale.
