@@ -380,6 +380,12 @@ fn a_store_with_twins_agrees_with_its_model_through_bad_stretches_too() {
     assert!(stretches > 100, "only {stretches} stretches struck");
 }
 
+/// Dumps are refused until the journal and the log are full, with a batch open.
+#[test]
+fn a_full_disk_does_not_leave_the_next_commit_and_the_next_dump_waiting_for_each_other() {
+    run(1_000_000_118);
+}
+
 #[test]
 fn ordering_does_not_begin_again_for_ever_on_a_nearly_full_disk() {
     [1_000_001_664, 1_000_002_654].into_iter().for_each(|seed| _ = run(seed));
