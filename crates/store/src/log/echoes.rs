@@ -96,9 +96,7 @@ impl Echoes {
         for (index, block) in blocks.iter().enumerate() {
             let head = block.as_ref().ok().and_then(|it| format::unframe(superblock.store_id, it));
             let Some((head @ Head { chain, .. }, ..)) = head else { continue };
-            let is_dropped =
-                chain.boot < superblock.first_boot && chain.start.block >= superblock.synced;
-            if !is_dropped || Rule::DroppedCommitsStayDropped.is_broken() {
+            if !superblock.has_dropped(&chain) {
                 heads.insert((chain.start.block, chain.boot), (index, head));
             }
         }
@@ -129,11 +127,20 @@ impl Echoes {
         })
     }
 
-    /// The head of the commit that starts there, and what follows that as far as its other frame is long.
     /// A later boot has replaced what an earlier one left there.
-    pub(crate) fn frames(&self, start: Position) -> Option<[Bytes; 2]> {
+    fn head_at(&self, start: Position) -> Option<&(usize, Head)> {
         let mut all = self.heads.range((start.block, 0)..=(start.block, u64::MAX)).map(|it| it.1);
-        let (index, head) = all.rfind(|it| it.1.chain.start == start)?;
+        all.rfind(|it| it.1.chain.start == start)
+    }
+
+    /// That of the commit which starts there, or 0 if it has no echo.
+    pub(crate) fn boot_at(&self, start: Position) -> u64 {
+        self.head_at(start).map_or(0, |it| it.1.chain.boot)
+    }
+
+    /// The head of the commit that starts there, and what follows that as far as its other frame is long.
+    pub(crate) fn frames(&self, start: Position) -> Option<[Bytes; 2]> {
+        let (index, head) = self.head_at(start)?;
         let length = head.more.map_or(0, |it| it.0 as usize).min(self.blocks.len());
         let more = self.blocks.iter().cycle().skip(index + 1).take(length);
         let more = Vec::from_iter(more.map(|it| it.as_deref().unwrap_or(&[0; BLOCK_BYTES])));

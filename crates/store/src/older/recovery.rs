@@ -254,7 +254,7 @@ fn read_contents(
     // A thread for each GiB, since below that they would save a second at most.
     let mut tables = Tables::made_by((superblock.checkpoint.dump_bytes >> 30).min(4));
     let mut contents = None;
-    read_checkpoint(disk, superblock, mends, |payload| {
+    read_checkpoint(disk, &mut superblock.clone(), mends, |payload| {
         let (part, body) = postcard::take_from_bytes(payload).map_err(|_| DAMAGED)?;
         load(&mut contents, part, body, superblock.volume_blocks, &mut tables).ok_or(DAMAGED)
     })?;

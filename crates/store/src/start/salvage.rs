@@ -15,7 +15,7 @@ use crate::format::{self, Superblock};
 use crate::io::gather::gather_now;
 use crate::log::dump::{self, Piece};
 use crate::log::layout::Head;
-use crate::opening::{read_checkpoint_from, read_superblock};
+use crate::opening::{consult_twin, read_checkpoint_from};
 use crate::{BLOCK_BYTES, OpenError, Record};
 
 pub struct Salvaged {
@@ -41,7 +41,7 @@ pub fn salvage(
     disk: &mut dyn Disk,
     writes_volume: fn(&Record) -> bool,
 ) -> Result<Salvaged, OpenError> {
-    let (superblock, ..) = read_superblock(disk)?;
+    let (superblock, ..) = super::superblock::read(disk)?;
     if superblock.is_older() {
         return Err(OpenError::Version(superblock.version));
     }
@@ -77,6 +77,7 @@ fn read_around_gaps(
     superblock: &Superblock,
 ) -> Result<(Contents, Vec<Vec<Piece>>), OpenError> {
     let (mut contents, mut pieces, mut offset) = (None, Vec::<Vec<Piece>>::new(), 0);
+    let (mut hashes, _) = consult_twin(disk, superblock, &mut Vec::new());
     loop {
         let load = |mut body: &[u8]| {
             let Some(pieces) = pieces.last_mut() else { return dump::load(&mut contents, body) };
@@ -86,7 +87,13 @@ fn read_around_gaps(
             }
             Ok(())
         };
-        match read_checkpoint_from(disk, superblock, &mut offset, &mut Vec::new(), load) {
+        match read_checkpoint_from(
+            disk,
+            superblock,
+            &mut offset,
+            (&mut hashes, &mut Vec::new()),
+            load,
+        ) {
             Ok(_) => return Ok((contents.ok_or(OpenError::Damaged("checkpoint"))?, pieces)),
             Err(error) if contents.is_none() || offset < superblock.checkpoint.dump_bytes => {
                 return Err(error);

@@ -213,6 +213,21 @@ impl Chaos {
         held
     }
 
+    /// Those blocks read as they did `then`, as on a disk that has dropped the writes to them. Returns what the
+    /// ones that this changes held.
+    pub(super) fn go_back(&mut self, file: File, blocks: Range<u32>, then: &Chaos) -> Vec<Bytes> {
+        let mut held = Vec::new();
+        for block in self.image(file).allocated.within(blocks).iter() {
+            let [now, older] =
+                [&*self, then].map(|it| Bytes::copy_from_slice(it.image(file).block(block)));
+            if now != older {
+                self.replace(Address { file, block }, older);
+                held.push(now);
+            }
+        }
+        held
+    }
+
     pub(super) fn flip(&mut self, address: Address, rng: &mut Rng) {
         let mut data = self.image(address.file).block(address.block).to_vec();
         let used = data.iter().rposition(|&byte| byte != 0).unwrap_or(0);

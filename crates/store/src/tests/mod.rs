@@ -11,6 +11,7 @@ mod formats;
 mod model;
 mod no_room;
 mod older;
+mod older_bytes;
 mod owner;
 mod pace;
 mod parking;
