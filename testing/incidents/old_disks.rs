@@ -538,6 +538,13 @@ fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
     let mut record = Record::written(&pair.b, 0..10);
     pair.a.stop();
     record.write(&pair.b, 0..10);
+    // A save that comes a second after the last one follows a lull.
+    let stamp = pair.b.settings.dir.join("memo-stamp");
+    twinvol_rig::wait_until("a lull", || {
+        pair.b.resume();
+        wait_for_rest(&pair.b);
+        pair.b.pause() && fs::read_to_string(&stamp).unwrap().ends_with("exact\n")
+    });
     pair.b.kill();
     std::thread::sleep(A_WHILE);
     let memo = pair.b.settings.dir.join("memo");
