@@ -1,4 +1,4 @@
-# Of two sellers, the one that has written more goes on
+# Of two sellers, the one that has sold more goes on
 
 ## The problem
 
@@ -64,6 +64,35 @@ The units' states and files cannot tell the two apart. But a write can only be a
 
 The daemon reads `/proc/net/tcp` once before a start, and at each of the runner's reports during it, on that connection's thread. A daemon that has restarted meanwhile takes the connections at the service's address.
 Connections within the machine are left out, since units talk to each other during a recovery. A till that is turned away, or that connects for each sale, counts for the share of the looks that find it.
+
+## Counting sales
+
+Counting writes gave U73, U400, U541 and [Q70](bugs/Q70-the-seller-with-the-sales-stops.md). What must hold is that a node which has confirmed a sale alone never stops for one that has confirmed none.
+The table above says that no node can count sales. That was wrong: the kernel knows what each client has acknowledged.
+
+| Option | |
+|---|---|
+| Drop the tills' packets until writes count, and let a sleeper tell its count from before it slept | Not built. A standby's housekeeping would still outweigh a quiet seller's sales. It needs a packet filter, and a hung `ExecStartPost=` would stop all sales |
+| Count writes while a till is connected | A sleeper's connections are still open when it wakes, and an idle till is connected too |
+| Watch the packets in the runner | Exact, and covers UDP. But an upgrade leaves the old runner running, and a sleeper's card holds packets from before it woke |
+| Weigh a sale as 1,000 writes | A guest's boot would still outweigh a sale |
+| Leave both selling, with an alarm | The tills would change between two databases until somebody came |
+| **Count a lone write that is followed by an acknowledged answer** | Chosen |
+
+The daemon asks `sock_diag`, which takes no privilege, ten times a second, and only during a start or while the pair is not level. It also subscribes to the last state of each connection that ends, so a till that connects for each sale is not missed.
+An answer counts if it was sent after a lone write, within 5 s of the last one, and after the two parted. Each look adds the smaller of the new writes and the new segments. A listener is the service's by its control group, so sshd and optional units are left out; one without a unit counts if the start opened it.
+
+The order is: has its device, has sold, has not failed three times, has sold more. Below any sale comes a node that has only given short answers before a unit was up, since those may be PostgreSQL's "starting up". Below that, writes decide as before.
+All of it is one number of 32 bits, so the ARP frames and old runners are unchanged. A node tells it only to a peer whose note has one, and otherwise tells its writes. A kernel without `sock_diag` makes both do so.
+
+On emulated guests, a seller that had made a little over 300 sales alone counted 271. Its rival had 15 writes and no sale.
+
+What is left:
+
+- A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks from another machine makes a standby look like a very slow seller.
+- Tills that the kernel does not show are not counted: local ones, UDP, a bridged guest's, or those behind a proxy that is no member. With such tills, one false sale on the other node outweighs them.
+- A sale counts about 0.2 s after its answer. A node can still stop within that time of its first one, or lose the count with its daemon.
+- A node that is down when the two meet stands by, whatever it has sold.
 
 ## Without the link
 

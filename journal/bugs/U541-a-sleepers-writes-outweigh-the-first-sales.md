@@ -1,6 +1,6 @@
 # U541: A sleeper's writes outweigh a takeover's first sales
 
-Status: open
+Status: fixed, with [Q70](Q70-the-seller-with-the-sales-stops.md)
 Found by: the installed scenario `suspended_in_a_cut`, in one of its two runs since [U400](U400-a-database-sells-before-it-has-started.md)'s fix.
 
 ## How it shows

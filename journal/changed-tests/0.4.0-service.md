@@ -14,3 +14,16 @@
 | Installed: `lost_carrier`, which is new | In its first run the move began on time, but one wait of 120 s had to cover the takeover, a stop and a slow start | One wait for the move, and the usual one for sales |
 | Installed: `package_update`, which is new | It also ran PostgreSQL's `postinst` by hand, which fails outside `dpkg` | Only `invoke-rc.d`, by which that script starts the unit |
 | `a_seller_is_heard_where_frames_from_no_address_are_dropped` | A machine that has never sent a runner's question cannot be told from a proxy ([U70](../bugs/U70-proxy-arp-keeps-the-service-down.md)) | The same name. The seller asks until it has been heard, and is then as silent as before |
+
+These came with [the count of sales](../two-sellers.md#counting-sales), and are not yet checked independently.
+
+| Test | Why it changed | What replaces it |
+|---|---|---|
+| The simulator's judge: its three comparisons of two sellers | It counted writes, by the runner's own word on a recovery, and allowed four | It counts what the tills were told. One sale against none has no allowance, and three failures do not excuse it. Writes are compared as before if neither has sold |
+| The simulator's judge: `Yield` and `Abort` | Two new rules give them | Each is also allowed after 60 s without systemd, or 30 s without a disk and a link, respectively |
+| The simulator's runner | The real one has changed | A seller takes its address back, a hung stop ends after 60 s, a busy mount refuses a move at once, and a guest is killed after 90 s without its daemon |
+| The planted bug `service-recovery-counts` | Its test's seller has sales, which now outweigh any recovery | `a_recovery_does_not_count_where_no_till_is_seen`. The old test stays |
+| The planted bug `service-busier-seller-stops` | It turned the writes round, which no longer decide there | It turns the sales round |
+| `an_ipv4_client_of_an_ipv6_listener_has_its_ipv4_address` | It parsed lines of `/proc/net/tcp6`, which is not read any more | The same name, on real sockets |
+| `a_process_that_computes_is_at_work` | Its code moved to `work.rs` | The same test, there |
+| Installed: `virtual_machine` | Q71 | It has one more fault, a daemon that stays down |

@@ -372,6 +372,46 @@ def checked_unit(depot, seller, standby):
 
 
 @scenario
+def moves_in_a_hang(depot, seller, standby):
+    """Q76: neither a move that is refused, nor one that comes before the alarm, keeps a hang from being ended."""
+    move = f"twinvol service move depot {standby.name}"
+    check = f"/usr/lib/postgresql/15/bin/psql -X -h {ADDRESS} -U postgres -c 'select 1' && touch /run/passed"
+    write_units(depot, {"stuck.service": "[Service]\nExecStart=sleep 9999\nExecStop=sh -c 'test ! -e /run/stuck || sleep 9999'\nTimeoutStopSec=1h"})
+    with also_starting(depot, seller, "stuck"):
+        # That forgets the failures of earlier scenarios. A third would move the service.
+        seller.run(f"twinvol service start depot; rm -f /run/passed; {SET} --start stuck --check {shlex.quote(check)}")
+        failures = len(depot.audited(seller, "fail"))
+        seller.run(f"until test -e /run/passed; do sleep 1; done; sleep 2; systemctl kill -s STOP {DATABASE}")
+        refused(seller, f"cd /srv/depot; {move}; exit $?", "/srv/depot is in use")
+        failure = until("it has failed", lambda: depot.audited(seller, "fail")[failures:], 180)
+        assert "its units have hung" in failure[0]["reason"], failure
+        assert depot.settle()[0] is seller
+        seller.run(f"touch /run/stuck; timeout 240 {move}; rm /run/stuck")
+        assert depot.settle()[0] is standby
+
+
+@scenario
+def leftover_job(depot, seller, standby):
+    """Q75: an optional unit leaves a process with an open file, as Debian's cron does."""
+    write_units(depot, {"jobs.service": "[Service]\nExecStart=sh -c 'sleep 9999 >>/srv/depot/report & exec sleep 9999'\nKillMode=process"})
+    depot.on_both(lambda it: it.run(f"{SET} --optional jobs"))
+    until("its job runs", lambda: seller.attempt("fuser /srv/depot/report").returncode == 0)
+    seller.run(f"twinvol service move depot {standby.name}")
+    depot.on_both(lambda it: it.run(f"{SET} --yes; sync"))
+
+
+@scenario
+def dead_system_disk(depot, seller, standby):
+    """Q73: the runner can start no program, so nothing would restart the database."""
+    seller.run("""sync; systemd-run -q perl -e 'sleep 3; open F, "/"; ioctl F, 0x8004587d, $_ = pack "L", 1'""")
+    until("the standby says so", lambda: "NOT_SERVING" in depot.alarms(standby))
+    until("it has moved", lambda: depot.service(standby) == "serving", 180)
+    seller.pull_plug()
+    seller.power_on()
+    seller.await_boot()
+
+
+@scenario
 def virtual_machine(depot, seller, standby):
     """QEMU, as the manual starts it, boots counter.s from a second volume. No answered count is ever given again."""
     address, image = "192.0.2.11", seller.work / "counter"
@@ -420,6 +460,16 @@ def virtual_machine(depot, seller, standby):
             seller.run(f"twinvol service move cams {target.name}")
             await_sales(target)
             depot.other(target).run("! pgrep qemu-system")
+        # Q71: the old guest is gone before its successor sells.
+        await_second_volume(depot)
+        seller.run("systemctl stop twinvol@cams")
+        until("it is taken over", lambda: standby.attempt("pgrep qemu-system").returncode == 0, 240)
+        seller.run("! pgrep qemu-system")
+        await_sales(standby)
+        seller.run("systemctl start twinvol@cams")
+        await_second_volume(depot)
+        until("it moves back", lambda: seller.attempt(f"twinvol service move cams {seller.name}").returncode == 0)
+        await_sales(seller)
         await_second_volume(depot)
         began = time.monotonic()
         seller.pull_plug()
@@ -1069,6 +1119,24 @@ def quiet_seller(depot, seller, standby):
     print(f"  {stop[0]['reason']}")
     assert depot.audited(seller, "stop") == stops
     standby.run(f"rm -r /run/systemd/system/{DATABASE}.service.d; systemctl daemon-reload; {SET} --yes; sync")
+    reunite(depot, seller)
+
+
+@scenario
+def replugged_seller(depot, seller, standby):
+    """Q70: it has the sales, and loses its address while its cable is out. The standby writes far more, for no till."""
+    stops = len(depot.audited(standby, "stop"))
+    cut("fibre")
+    until("it is alone", lambda: depot.status(seller).get("state") == "separated")
+    depot.await_sales()
+    depot.till.close()
+    seller.tell_hypervisor("set_link tills off")
+    until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
+    standby.run("dd if=/dev/zero of=/srv/depot/housekeeping bs=4k count=1000 oflag=dsync")
+    seller.run("systemctl restart systemd-networkd; sleep 3")
+    seller.tell_hypervisor("set_link tills on")
+    stop = until("the standby has made way", lambda: depot.audited(standby, "stop")[stops:])
+    print(f"  {stop[0]['reason']}")
     reunite(depot, seller)
 
 

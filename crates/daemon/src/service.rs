@@ -1,7 +1,7 @@
 //! Drives the [`Service`] beside the node, and saves its record on a thread of its own.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use twinvol_admin::report::health::{self, Finding};
@@ -10,7 +10,7 @@ use twinvol_host::system::apart::Apart;
 use twinvol_host::system::on_call::OnCall;
 use twinvol_mirror::{Asker, Node, State};
 use twinvol_service::runner::{Brief, Report};
-use twinvol_service::{Ask, Record, Refusal, Service, Status};
+use twinvol_service::{Answers, Ask, Record, Refusal, Service, Status};
 
 /// A note counts its node's lone writes. So two diverged nodes that both take some would answer each other in every turn.
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(20);
@@ -18,8 +18,14 @@ const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ServiceCall {
     /// `None` if its connection has ended.
-    Runner(Option<Box<Report>>, Sender<Brief>),
+    Runner(Option<(Box<Report>, Sighting)>, Sender<Brief>),
     Ask(Ask, Box<Asker>, Sender<Result<()>>),
+}
+
+/// What one look at the tills has found. The answers' ages are as of `at`.
+pub(crate) struct Sighting {
+    pub(crate) at: Instant,
+    pub(crate) answers: Option<Vec<Answers>>,
 }
 
 enum Save {
@@ -71,6 +77,11 @@ impl ServiceDriver {
         self.due = now;
         match call {
             ServiceCall::Runner(report, answer) => {
+                let (report, sighting) = report.unzip();
+                if let Some(Sighting { at, mut answers }) = sighting {
+                    answers.iter_mut().flatten().for_each(|it| it.age += at.elapsed());
+                    self.service.hear_tills(answers);
+                }
                 self.service.hear_runner(now, report.map(|it| *it));
                 self.runners.push(answer);
             }

@@ -216,14 +216,20 @@ impl Address {
         Ok((probe == Probe::Silent).then(|| Silence(Instant::now())))
     }
 
-    /// Takes it, unless this machine has it, and tells the network where it is. A network manager may
-    /// remove it at any time, and so this is done again and again.
+    /// For a start, which fails if another machine has it.
     pub(crate) fn hold(self, silence: Option<Silence>) -> Result<()> {
+        if !self.is_ours() && silence.is_none_or(|Silence(at)| at.elapsed() >= SILENCE_HOLDS) {
+            self.check_free()?;
+        }
+        self.keep()
+    }
+
+    /// Takes it, unless this machine has it, and tells the network where it is. A network manager may remove
+    /// it at any time, and so a seller does this again and again. It does not ask first: a rival that has
+    /// taken over meanwhile must hear this seller, which may be the one with the sales.
+    pub(crate) fn keep(self) -> Result<()> {
         if !self.is_ours() {
             let interface = self.interface()?;
-            if silence.is_none_or(|Silence(at)| at.elapsed() >= SILENCE_HOLDS) {
-                self.check_free()?;
-            }
             self.change(Rtm::Newaddr, NlmF::CREATE, &interface)
                 .with_context(|| format!("cannot give {interface} the address {self}"))?;
         }
@@ -384,6 +390,20 @@ mod tests {
         }));
         assert_eq!(free.probe(), Probe::Silent);
         free.hold(None).unwrap();
+    }
+
+    /// Q70.
+    #[test]
+    fn a_seller_takes_its_address_back_from_a_rival_and_a_start_does_not() {
+        let _rival = beside_a_seller(|| _ = ADDRESS.probe_telling(Some(Message::Sells(STANDING))));
+        let mut rival = ADDRESS.rival().unwrap();
+        assert!(comes_true(|| {
+            rival.listen();
+            rival.standing().is_some()
+        }));
+        assert!(ADDRESS.hold(None).is_err() && !ADDRESS.is_ours());
+        ADDRESS.keep().unwrap();
+        assert!(ADDRESS.is_ours());
     }
 
     #[test]

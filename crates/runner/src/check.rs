@@ -1,8 +1,6 @@
 //! Runs the command of `--check` again and again, and sees whether units that fail it are at work. The
 //! daemon decides what follows.
 
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -11,7 +9,8 @@ use std::time::{Duration, Instant};
 use twinvol_service::runner::FailedCheck;
 
 use crate::settings::Settings;
-use crate::{mount, tool, units};
+use crate::tool;
+use crate::work::Work;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 const LIMIT: &str = "30s";
@@ -20,12 +19,18 @@ const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A try that is younger than this is most likely about to pass.
 const USUAL: Duration = Duration::from_secs(2);
 
-/// It ends its command when it is dropped, since that may have a file open on the volume.
+/// What it has shown holds until the units are started again.
 pub(crate) struct Check {
+    command: String,
     tries: Arc<Mutex<Tries>>,
+    trier: Option<Trier>,
+    stillness: Option<Stillness>,
+}
+
+/// It ends its command when it is dropped, since that may have a file open on the volume.
+struct Trier {
     must_end: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
-    stillness: Option<Stillness>,
 }
 
 #[derive(Clone, Default)]
@@ -43,10 +48,10 @@ struct Stillness {
     bytes: u64,
 }
 
-impl Check {
-    pub(crate) fn start(command: String) -> Check {
-        let (tries, must_end) = (Arc::<Mutex<Tries>>::default(), Arc::<AtomicBool>::default());
-        let (shared, ends) = (tries.clone(), must_end.clone());
+impl Trier {
+    fn start(command: String, shared: Arc<Mutex<Tries>>) -> Trier {
+        let must_end = Arc::<AtomicBool>::default();
+        let ends = must_end.clone();
         let thread = thread::spawn(move || {
             let tries = || shared.lock().expect("nothing panics with it");
             let is_called_off = || ends.load(Ordering::Relaxed);
@@ -54,21 +59,36 @@ impl Check {
                 tries().open_since.get_or_insert_with(Instant::now);
                 match tool::shell(&command, LIMIT, &is_called_off) {
                     Ok(()) => *tries() = Tries { has_passed: true, ..Tries::default() },
+                    Err(_) if is_called_off() => {}
                     Err(error) => tries().complaint = Some(format!("{error:#}")),
                 }
                 thread::park_timeout(INTERVAL);
             }
         });
-        Check { tries, must_end, thread: Some(thread), stillness: None }
+        Trier { must_end, thread: Some(thread) }
+    }
+}
+
+impl Check {
+    pub(crate) fn start(command: String) -> Check {
+        let tries = Arc::<Mutex<Tries>>::default();
+        let trier = Some(Trier::start(command.clone(), tries.clone()));
+        Check { command, tries, trier, stillness: None }
+    }
+
+    /// Ends its command, until the next look.
+    pub(crate) fn pause(&mut self) {
+        self.trier = None;
     }
 
     pub(crate) fn look(&mut self, settings: &Settings) -> Option<FailedCheck> {
+        self.trier.get_or_insert_with(|| Trier::start(self.command.clone(), self.tries.clone()));
         let Tries { has_passed, open_since, complaint } =
             self.tries.lock().expect("nothing panics with it").clone();
         let earlier = self.stillness.take();
         let began = open_since.filter(|it| it.elapsed() >= USUAL)?;
         self.stillness =
-            Stillness::after(earlier, began, idle_bytes(&workers(settings)), Instant::now());
+            Stillness::after(earlier, began, Work::of(settings).idle_bytes(), Instant::now());
         Some(FailedCheck {
             has_passed,
             lasted: began.elapsed(),
@@ -78,7 +98,7 @@ impl Check {
     }
 }
 
-impl Drop for Check {
+impl Drop for Trier {
     fn drop(&mut self) {
         self.must_end.store(true, Ordering::Relaxed);
         if let Some(thread) = self.thread.take() {
@@ -107,48 +127,10 @@ impl Stillness {
     }
 }
 
-/// The processes of the units, and any others with a file on the volume, such as a unit's container. Those
-/// of optional units and the check's own say nothing about the till.
-fn workers(settings: &Settings) -> Vec<PathBuf> {
-    let device = mount::device_at(settings.plan.mount_point()).unwrap_or_default();
-    let ignored = [&settings.plan.optional[..], &[units::runner(&settings.name)]].concat();
-    let counts = |process: &PathBuf| {
-        mount::is_in_units(process, &ignored) == Some(false)
-            && (mount::is_in_units(process, &settings.plan.units) == Some(true)
-                || device.is_some_and(|it| mount::uses(process, it)))
-    };
-    fs::read_dir("/proc")
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(|it| it.path())
-        .filter(counts)
-        .collect()
-}
-
-/// All that they have read from storage and written. `None` if a thread runs, or waits for a core or a disk.
-fn idle_bytes(processes: &[PathBuf]) -> Option<u64> {
-    let read = |folder: &Path, file| fs::read_to_string(folder.join(file)).unwrap_or_default();
-    let mut sum = 0u64;
-    for process in processes {
-        for thread in fs::read_dir(process.join("task")).into_iter().flatten().flatten() {
-            let stat = read(&thread.path(), "stat");
-            if stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['R', 'D'])) {
-                return None;
-            }
-        }
-        for line in read(process, "io").lines() {
-            if let Some(("read_bytes" | "write_bytes", bytes)) = line.split_once(": ") {
-                sum = sum.wrapping_add(bytes.parse().unwrap_or(0));
-            }
-        }
-    }
-    Some(sum)
-}
-
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
+    use std::fs;
+    use std::path::Path;
 
     use super::*;
 
@@ -157,21 +139,6 @@ mod tests {
         while !condition() {
             assert!(began.elapsed() < Duration::from_secs(60));
             thread::sleep(Duration::from_millis(10));
-        }
-    }
-
-    #[test]
-    fn a_process_that_computes_is_at_work_and_one_that_sleeps_is_not() {
-        for (script, is_idle) in [("while :; do :; done", false), ("exec sleep 100", true)] {
-            let mut child = Command::new("sh").args(["-c", script]).spawn().unwrap();
-            let process = [PathBuf::from(format!("/proc/{}", child.id()))];
-            let settles = (0..6000).any(|_| {
-                thread::sleep(Duration::from_millis(10));
-                idle_bytes(&process).is_some() == is_idle
-            });
-            child.kill().unwrap();
-            child.wait().unwrap();
-            assert!(settles, "{script}");
         }
     }
 

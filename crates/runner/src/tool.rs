@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,64 +11,89 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 
 const CALL_OFF_INTERVAL: Duration = Duration::from_millis(50);
+/// The rest of a complaint is read and dropped.
+const COMPLAINT_BYTES: usize = 4096;
 
 /// Returns what it printed. If it fails, the error is its own complaint, on one line.
 pub fn run<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<String> {
     finish(Command::new(program).args(arguments), &|| false)
 }
 
-/// An operator's command. It is one argument of `sh`, and passes through no unit file or other shell.
+/// An operator's command, which passes through no unit file or other shell. It may hold a password, and every
+/// user can read a process's arguments. So `sh` gets it in its environment, and hands that on to no child.
 pub(crate) fn shell(command: &str, limit: &str, is_called_off: &dyn Fn() -> bool) -> Result<()> {
-    let arguments = ["--verbose", "--kill-after=5s", limit, "sh", "-c", "--", command];
-    finish_as("the command", Command::new("timeout").args(arguments), is_called_off).map(drop)
+    let script = r#"eval "unset TWINVOL_COMMAND; $TWINVOL_COMMAND""#;
+    let mut shell = Command::new("timeout");
+    shell.args(["--verbose", "--kill-after=5s", limit, "sh", "-c", script]);
+    shell.env("TWINVOL_COMMAND", command).stdout(Stdio::null());
+    finish_as("the command", &mut shell, is_called_off)
 }
 
 /// Like [`run`], but the program is told to end once it is called off.
 pub(crate) fn finish(command: &mut Command, is_called_off: &dyn Fn() -> bool) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
-    finish_as(&program, command, is_called_off)
+    let mut output = File::from(memfd_create("output", MemfdFlags::CLOEXEC)?);
+    finish_as(&program, command.stdout(output.try_clone()?), is_called_off)?;
+    let mut bytes = Vec::new();
+    output.rewind()?;
+    output.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).trim().to_owned())
 }
 
-fn finish_as(
-    program: &str,
-    command: &mut Command,
-    is_called_off: &dyn Fn() -> bool,
-) -> Result<String> {
-    // A pipe would not end while a child that the program has left behind keeps it open.
-    let file = || memfd_create("output", MemfdFlags::CLOEXEC).map(File::from);
-    let (output, errors) = (file()?, file()?);
-    command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(errors.try_clone()?);
+fn finish_as(program: &str, command: &mut Command, is_called_off: &dyn Fn() -> bool) -> Result<()> {
+    command.stdin(Stdio::null()).stderr(Stdio::piped());
     let child = command.spawn().with_context(|| format!("cannot run {program}; install it"))?;
-    let status = wait(child, is_called_off)?;
+    let (status, errors) = wait(child, is_called_off)?;
     if !status.success() {
         ensure!(!is_called_off(), "{program} was called off");
-        match Vec::from_iter(text_of(errors)?.split_whitespace()).join(" ") {
+        match Vec::from_iter(String::from_utf8_lossy(&errors).split_whitespace()).join(" ") {
             silence if silence.is_empty() => bail!("{program} ended with {status}"),
             complaint => bail!("{}", complaint.trim_end_matches('.')),
         }
     }
-    text_of(output)
+    Ok(())
 }
 
-fn wait(mut child: Child, is_called_off: &dyn Fn() -> bool) -> io::Result<ExitStatus> {
+/// Returns the start of its standard error too. That pipe stays open in any child that the program leaves
+/// behind, so its end is not waited for.
+fn wait(mut child: Child, is_called_off: &dyn Fn() -> bool) -> io::Result<(ExitStatus, Vec<u8>)> {
     let (pid, interval) = (Pid::from_child(&child), CALL_OFF_INTERVAL.try_into().ok());
-    let exit = pidfd_open(pid, PidfdFlags::empty());
-    while child.try_wait()?.is_none() {
-        if is_called_off() {
-            kill_process(pid, Signal::TERM)?;
-            break;
+    let (exit, mut pipe) = (pidfd_open(pid, PidfdFlags::empty()), child.stderr.take());
+    pipe.iter().try_for_each(|it| rustix::io::ioctl_fionbio(it, true))?;
+    let (mut errors, mut is_told) = (Vec::new(), false);
+    loop {
+        let status = child.try_wait()?;
+        pipe.take_if(|it| read_some(it, &mut errors));
+        if let Some(status) = status {
+            pipe.into_iter().for_each(discard);
+            return Ok((status, errors));
         }
-        let mut exit = Vec::from_iter(exit.iter().map(|it| PollFd::new(it, PollFlags::IN)));
-        let _a_signal_may_come = poll(&mut exit, interval.as_ref());
+        if !is_told && is_called_off() {
+            kill_process(pid, Signal::TERM)?;
+            is_told = true;
+        }
+        let exit = exit.iter().map(|it| PollFd::new(it, PollFlags::IN));
+        let mut events =
+            Vec::from_iter(exit.chain(pipe.iter().map(|it| PollFd::new(it, PollFlags::IN))));
+        let _a_signal_may_come = poll(&mut events, interval.as_ref());
     }
-    child.wait()
 }
 
-fn text_of(mut file: File) -> Result<String> {
-    let mut bytes = Vec::new();
-    file.rewind()?;
-    file.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).trim().to_owned())
+/// Returns whether the pipe has ended.
+fn read_some(pipe: &mut ChildStderr, kept: &mut Vec<u8>) -> bool {
+    let mut bytes = [0; 1 << 16];
+    pipe.read(&mut bytes).is_ok_and(|length| {
+        kept.extend(&bytes[..length.min(COMPLAINT_BYTES - kept.len())]);
+        length == 0
+    })
+}
+
+/// A child that was left behind would die of a closed pipe, and a fence may leave one to switch the power on again.
+fn discard(mut pipe: ChildStderr) {
+    let _it_ends_with_the_pipe = std::thread::Builder::new().spawn(move || {
+        rustix::io::ioctl_fionbio(&pipe, false)?;
+        io::copy(&mut pipe, &mut io::sink())
+    });
 }
 
 /// For a step whose failure must not keep the next from running.
@@ -91,5 +116,26 @@ mod tests {
         let child = run("sh", ["-c", "sleep 60 & echo $!"]).unwrap();
         assert!(std::fs::read_link(format!("/proc/{child}/exe")).is_ok(), "it has ended");
         run("sh", ["-c", "kill $0", &child]).unwrap();
+    }
+
+    /// Q65.
+    #[test]
+    fn no_process_shows_the_text_of_an_operators_command() {
+        let command = "cat /proc/$$/cmdline /proc/$PPID/cmdline >&2; env | grep ses.me >&2; PASSWORD=sesame false";
+        let shown = shell(command, "60s", &|| false).unwrap_err().to_string();
+        assert!(shown.contains("timeout") && !shown.contains("sesame"), "{shown}");
+    }
+
+    /// Q74.
+    #[test]
+    fn only_the_start_of_a_long_complaint_is_kept() {
+        let flood = "yes no answer | head -c 10M";
+        shell(&format!("{flood} && {flood} >&2"), "60s", &|| false).unwrap();
+        let said = shell(&format!("{flood} >&2; false"), "60s", &|| false).unwrap_err().to_string();
+        assert!(
+            said.starts_with("no answer no") && said.len() <= COMPLAINT_BYTES,
+            "{}",
+            said.len()
+        );
     }
 }

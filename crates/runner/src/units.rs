@@ -1,20 +1,28 @@
 //! Starts and stops the service's units, and guards them from starting in any other way.
 
+use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use twinvol_host::system::control_groups;
 
 use crate::files::{remove_file, write_file};
 use crate::settings::Settings;
 use crate::systemd::{Properties, systemctl, systemctl_unless};
 use crate::tool::go_on;
+use crate::work::{Progress, Work};
 use crate::{tool, watch};
 
 const CONFIGURATION: &str = "/etc/systemd/system";
 /// How long a unit that is optional, or has hung, may take to stop.
 const STOP_LIMIT: Duration = Duration::from_secs(10);
+/// After so many, what is left waits in the kernel, and no signal ends it.
+const KILLS: u32 = 6;
+/// How long a process that has been killed may take to close its files.
+const DYING_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) fn runner(name: &str) -> String {
     format!("twinvol-service@{name}.service")
@@ -83,29 +91,79 @@ pub(crate) fn start(settings: &Settings, is_called_off: &dyn Fn() -> bool) -> Re
     })
 }
 
-pub(crate) fn stop(Settings { name, plan, .. }: &Settings, have_hung: bool) -> Result<()> {
+/// Units that are at work get time to stop, unless they `have_hung`.
+pub(crate) fn stop(settings: &Settings, have_hung: bool) -> Result<()> {
+    let Settings { name, plan, .. } = settings;
     remove_file(&permit(name))?;
     // Side by side, since systemd may keep the others waiting for an optional one.
     std::thread::scope(|scope| {
         scope.spawn(|| go_on(stop_or_kill(&plan.optional)));
         if have_hung {
-            stop_or_kill(&plan.units)
-        } else {
-            systemctl(&["stop"], &plan.units).map(drop)
+            return stop_or_kill(&plan.units);
         }
+        let progress = RefCell::new(Progress::new(Instant::now()));
+        stop_until(&plan.units, &|| {
+            progress.borrow_mut().is_over(Instant::now(), || Work::of(settings))
+        })
     })
 }
 
 pub(crate) fn stop_or_kill(units: &[String]) -> Result<()> {
-    loop {
+    let began = Instant::now();
+    stop_until(units, &|| began.elapsed() >= STOP_LIMIT)
+}
+
+/// Nothing of theirs is left, whatever their `KillMode=` is, and even if systemd cannot be asked.
+fn stop_until(units: &[String], is_late: &dyn Fn() -> bool) -> Result<()> {
+    let mut stopped = systemctl_unless(&["stop"], units, is_late);
+    let mut was_late = stopped.is_err() && is_late();
+    // Each of a unit's commands for its stop may hang in turn.
+    for _ in 0..KILLS {
+        kill(units);
+        if !was_late {
+            break;
+        }
         let began = Instant::now();
         let is_late = || began.elapsed() >= STOP_LIMIT;
-        match systemctl_unless(&["stop"], units, &is_late) {
-            Err(_) if is_late() => eprintln!("killing what is left of {}", units.join(" ")),
-            stopped => return stopped.map(drop),
-        }
-        go_on(systemctl(&["kill", "--signal=KILL"], units).map(drop));
+        stopped = systemctl_unless(&["stop"], units, &is_late);
+        was_late = stopped.is_err() && is_late();
     }
+    ensure!(!was_late, "{} did not end when killed; restart this machine", units.join(" "));
+    stopped.map(drop)
+}
+
+/// At once, and systemd does not start them again.
+pub(crate) fn end(Settings { name, plan, .. }: &Settings) {
+    go_on(remove_file(&permit(name)));
+    kill(&plan.all_units());
+}
+
+/// It runs no program, since the system's disk may be dead.
+fn kill(units: &[String]) {
+    let began = Instant::now();
+    let mut left = processes_of(units);
+    if !left.is_empty() {
+        eprintln!("killing what is left of {}", units.join(" "));
+    }
+    while !left.is_empty() && began.elapsed() < DYING_LIMIT {
+        left.into_iter().for_each(|it| _ = kill_process(it, Signal::KILL));
+        std::thread::sleep(Duration::from_millis(20));
+        left = processes_of(units);
+    }
+}
+
+fn processes_of(units: &[String]) -> Vec<Pid> {
+    let is_theirs = |line: &str| {
+        let unit = line.splitn(3, ':').nth(2).and_then(control_groups::unit_of);
+        units.iter().any(|it| Some(it.as_str()) == unit)
+    };
+    let processes =
+        fs::read_dir("/proc").into_iter().flatten().flatten().filter(|_| !units.is_empty());
+    let theirs = processes.filter_map(|it| {
+        let pid = Pid::from_raw(it.file_name().to_str()?.parse().ok()?)?;
+        fs::read_to_string(it.path().join("cgroup")).ok()?.lines().any(is_theirs).then_some(pid)
+    });
+    theirs.collect()
 }
 
 pub(crate) fn running(units: &[String]) -> Result<Vec<String>> {
@@ -113,9 +171,55 @@ pub(crate) fn running(units: &[String]) -> Result<Vec<String>> {
     Ok(units.filter(|it| it.get("SubState") == "running").map(|it| it.id().to_owned()).collect())
 }
 
+/// A unit's process, in a tree of control groups that nothing else uses. That takes root.
+#[cfg(test)]
+pub(crate) struct Member {
+    pub(crate) unit: String,
+    process: std::process::Child,
+    tree: tempfile::TempDir,
+}
+
+#[cfg(test)]
+impl Member {
+    pub(crate) fn start() -> Member {
+        let tree = tempfile::TempDir::with_prefix("twinvol-test-").unwrap();
+        let name = tree.path().file_name().unwrap().to_str().unwrap();
+        let (unit, options) = (format!("{name}.service"), format!("none,name={name}"));
+        tool::run("mount", ["-t", "cgroup", "-o", &options, "none", tree.path().to_str().unwrap()])
+            .unwrap();
+        let process = std::process::Command::new("sleep").arg("100").spawn().unwrap();
+        fs::create_dir(tree.path().join(&unit)).unwrap();
+        fs::write(tree.path().join(&unit).join("cgroup.procs"), process.id().to_string()).unwrap();
+        Member { unit, process, tree }
+    }
+
+    pub(crate) fn runs(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let is_killed = |it: &str| it.starts_with("ShdPnd:") && it.ends_with("100");
+        !status.contains("(zombie)") && !status.lines().any(is_killed)
+    }
+}
+
+#[cfg(test)]
+impl Drop for Member {
+    fn drop(&mut self) {
+        let _ = (self.process.kill(), self.process.wait());
+        let _ = fs::remove_dir(self.tree.path().join(&self.unit));
+        let _ = crate::mount::abandon(self.tree.path().to_str().unwrap());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Q75. No systemd knows these units, so their stop kills nothing, as with `KillMode=process`.
+    #[test]
+    fn a_stop_leaves_no_process_of_its_units_and_ends_no_other() {
+        let (job, other) = (Member::start(), Member::start());
+        let _systemd_refuses = stop_until(std::slice::from_ref(&job.unit), &|| false);
+        assert!(!job.runs() && other.runs());
+    }
 
     #[test]
     fn only_a_unit_that_a_package_starts_is_kept_back_without_an_error() {

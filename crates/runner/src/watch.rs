@@ -112,6 +112,8 @@ pub(crate) struct Watch {
     /// About one that has not been well for two looks in a row.
     complaint: Option<String>,
     revived_at: Option<Instant>,
+    /// When systemd first did not answer, since it last did.
+    unanswered_since: Option<Instant>,
 }
 
 /// What a look has found to do.
@@ -125,8 +127,10 @@ impl Watch {
     /// Fails if the service must be restarted. No answer from systemd says nothing about the units.
     pub(crate) fn look(&mut self, settings: &Settings) -> Result<()> {
         let Ok(units) = self.ask(settings).inspect_err(|error| eprintln!("{error:#}")) else {
+            self.unanswered_since.get_or_insert_with(Instant::now);
             return Ok(());
         };
+        self.unanswered_since = None;
         let units = Vec::from_iter(units.iter().map(|it| (it, role(it, settings, &self.family))));
         let Remedies { start, kill } = self.note(&units, Instant::now())?;
         start.iter().for_each(|unit| eprintln!("starting {unit} again"));
@@ -134,6 +138,11 @@ impl Watch {
         kill.iter().for_each(|unit| eprintln!("killing what the crash of {unit} has left"));
         go_on(systemctl(&["kill", "--signal=KILL"], &kill).map(drop));
         Ok(())
+    }
+
+    /// How long systemd has not answered, if it did not at the last look.
+    pub(crate) fn unanswered(&self) -> Option<Duration> {
+        self.unanswered_since.map(|it| it.elapsed())
     }
 
     /// For a second watch, which has only these, and can only warn.
@@ -158,7 +167,12 @@ impl Watch {
 
     fn ask(&mut self, settings: &Settings) -> Result<Vec<Properties>> {
         if self.family_at.is_none_or(|at| at.elapsed() >= FAMILY_INTERVAL) {
-            (self.family, self.family_at) = (settings.family()?, Some(Instant::now()));
+            // The vital units can be judged without it.
+            go_on(
+                settings
+                    .family()
+                    .map(|it| (self.family, self.family_at) = (it, Some(Instant::now()))),
+            );
         }
         let mut units = self.family.pulled_in.clone();
         units.extend(settings.vital_units());

@@ -5,15 +5,16 @@
 //! is unmounted everywhere, or has failed. Until then it is *kept*, and the next start mounts it again.
 //! Units that open the volume themselves have neither device nor mount.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use twinvol_service::runner::{FailedCheck, LAST_USER_LIMIT, Stage, Task};
 
-use crate::address::Silence;
+use crate::address::Address;
 use crate::attachment::Attachment;
 use crate::check::Check;
 use crate::files::remove_file;
@@ -25,6 +26,8 @@ use crate::{members, mount, recovery, systemd, tool, units};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(250);
+/// The service counts as serving for this long after its units were last seen to run.
+const LOOK_HOLDS: Duration = Duration::from_secs(30);
 const FENCE_LIMIT: &str = "60s";
 
 pub(crate) enum Job {
@@ -46,6 +49,10 @@ pub(crate) struct Board {
     pub(crate) lapse: Option<String>,
     pub(crate) warning: Option<String>,
     pub(crate) failed_check: Option<FailedCheck>,
+    /// When systemd last showed the units, or they last had to wait for the daemon.
+    pub(crate) seen_at: Instant,
+    /// How long each question to systemd has failed.
+    pub(crate) unwatched: Duration,
     /// When the daemon last answered.
     pub(crate) heard_at: Instant,
     /// What the last review of the settings has found.
@@ -67,6 +74,8 @@ pub(crate) struct Running {
     pub(crate) since: Instant,
     /// As of the last look during its start.
     pub(crate) may_sell: Arc<AtomicBool>,
+    /// Why units without a device have been killed.
+    killed: Arc<OnceLock<&'static str>>,
 }
 
 /// What looks at a service that runs.
@@ -77,18 +86,64 @@ struct Watches {
     check: Option<Check>,
 }
 
+impl Board {
+    pub(crate) fn new(settings: Settings) -> Board {
+        Board {
+            settings,
+            hazard: None,
+            stage: Stage::Idle,
+            jobs: 0,
+            trouble: None,
+            lapse: None,
+            warning: None,
+            failed_check: None,
+            seen_at: Instant::now(),
+            unwatched: Duration::ZERO,
+            heard_at: Instant::now(),
+            is_leaving: false,
+            is_halting: false,
+            running: None,
+            has_mounted: true,
+            kept: None,
+        }
+    }
+
+    /// Why a service that runs does not count as serving.
+    pub(crate) fn lapse(&self, now: Instant) -> Option<String> {
+        let is_stale = self.stage == Stage::Running && now >= self.seen_at + LOOK_HOLDS;
+        let stale = "the runner cannot look at the units, since systemd or a disk does not answer; \
+                     see `journalctl -u 'twinvol-service@*'`";
+        is_stale.then(|| stale.into()).or_else(|| self.lapse.clone())
+    }
+}
+
 impl Running {
+    pub(crate) fn new(
+        settings: Settings,
+        attachment: Option<Arc<Attachment>>,
+        since: Instant,
+    ) -> Running {
+        Running { settings, attachment, since, may_sell: Arc::default(), killed: Arc::default() }
+    }
+
     pub(crate) fn detached_for(&self) -> Option<Duration> {
         self.attachment.as_ref()?.detached_for()
     }
 
-    /// Why its device will never work again.
+    /// Why it will never work again.
     pub(crate) fn end(&self) -> Option<String> {
-        self.attachment.as_ref()?.end()
+        self.killed.get().map(|&it| it.into()).or_else(|| self.attachment.as_ref()?.end())
     }
 
-    pub(crate) fn detach(&self) {
-        self.attachment.iter().for_each(|it| it.detach());
+    /// Units fail with their device. Those without one would wait for the daemon, and answer from their memory.
+    pub(crate) fn cut_off(&self) {
+        match &self.attachment {
+            Some(attachment) => attachment.detach(),
+            None => {
+                units::end(&self.settings);
+                self.killed.get_or_init(|| "its units were killed, since the daemon stayed away");
+            }
+        }
     }
 
     /// The device, the mount point and the kind of file system.
@@ -122,10 +177,19 @@ impl Worker {
         let mut watches = Watches::default();
         loop {
             let job = jobs.recv_timeout(LOOK_INTERVAL);
-            watches.check.take_if(|_| job.is_ok());
+            watches
+                .check
+                .take_if(|_| job.as_ref().is_ok_and(|it| !matches!(it, Job::Do(Task::Yield))));
+            let mut is_untouched = false;
             let (outcome, finished) = match job {
                 Ok(Job::Do(Task::Start)) => (self.start().inspect_err(|_| self.halt()), 1),
-                Ok(Job::Do(Task::Yield)) => (self.give_way(), 1),
+                Ok(Job::Do(Task::Yield)) => {
+                    watches.check.iter_mut().for_each(Check::pause);
+                    let unused = self.check_unused();
+                    is_untouched = unused.is_err();
+                    watches.check.take_if(|_| !is_untouched);
+                    (unused.and_then(|()| self.give_way()), 1)
+                }
                 Ok(Job::Do(Task::Fence)) => (self.fence(), 1),
                 Ok(Job::Do(Task::Halt) | Job::Retire) => {
                     self.halt();
@@ -155,9 +219,14 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let mut board = self.board();
-            watches.units.resume(&board.settings);
-            watches.optional = Watch::default();
-            (board.lapse, board.warning, board.failed_check) = (watches.units.lapse(), None, None);
+            // A move that was refused at once has left the units as they were.
+            if !is_untouched {
+                watches.units.resume(&board.settings);
+                watches.optional = Watch::default();
+                (board.lapse, board.warning, board.failed_check) =
+                    (watches.units.lapse(), None, None);
+                (board.seen_at, board.unwatched) = (Instant::now(), Duration::ZERO);
+            }
             board.jobs -= finished;
             let trouble = outcome.err().map(|error| format!("{error:#}"));
             trouble.iter().for_each(|trouble| eprintln!("{trouble}"));
@@ -200,7 +269,7 @@ impl Worker {
         };
         // A mount writes, and beside another seller that would make the pair diverge.
         let silence = probe.map_or(Ok(None), |it| it.join().expect("a probe does not panic"))?;
-        let running = Arc::new(Running { settings, attachment, since, may_sell: Arc::default() });
+        let running = Arc::new(Running::new(settings, attachment, since));
         let mut board = self.board();
         (board.running, board.kept, board.has_mounted) = (Some(running.clone()), None, true);
         drop(board);
@@ -210,30 +279,48 @@ impl Worker {
             source = device;
         }
         let _until_the_start_ends = watch_recovery(settings.clone(), running.may_sell.clone());
-        let units = self.open_to_clients(settings, silence)?;
+        ensure!(!self.board().is_halting, "the start was called off");
+        settings.address().map_or(Ok(()), |address| address.hold(silence))?;
+        let units = self.start_units(&running)?;
         eprintln!("serving from {source}; the units took {:.2} s to start", units.as_secs_f64());
         Ok(())
     }
 
-    /// Takes the address and starts the units, unless a halt comes. Returns how long the units took.
-    fn open_to_clients(&self, settings: &Settings, silence: Option<Silence>) -> Result<Duration> {
-        ensure!(!self.board().is_halting, "the start was called off");
-        settings.address().map_or(Ok(()), |address| address.hold(silence))?;
-        let began = Instant::now();
-        units::start(settings, &|| self.board().is_halting)?;
+    /// Unless a halt comes. Some may sell long before the last has started. Returns how long they took.
+    fn start_units(&self, running: &Running) -> Result<Duration> {
+        let (settings, began) = (&running.settings, Instant::now());
+        let kept_at = Cell::new(began);
+        units::start(settings, &|| {
+            let is_halting = self.board().is_halting;
+            if !is_halting && kept_at.get().elapsed() >= LOOK_INTERVAL {
+                kept_at.set(Instant::now());
+                go_on(self.keep_address(running));
+            }
+            is_halting
+        })?;
         watch::start_optional(&settings.plan.optional);
         Ok(began.elapsed())
+    }
+
+    fn keep_address(&self, running: &Running) -> Result<()> {
+        let works = self.waited(running).is_none() && running.end().is_none();
+        // Without its cable an interface may have no address at all, and stopping would not mend that.
+        let address = running.settings.address().filter(|it| works && it.interface().is_ok());
+        address.map_or(Ok(()), Address::keep)
+    }
+
+    fn check_unused(&self) -> Result<()> {
+        let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
+        let plan = &running.settings.plan;
+        let Some(point) = plan.mount_point() else { return Ok(()) };
+        mount::check_unused(point, &plan.all_units())
+            .or_else(|_| mount::check_unused(point, &members::with_dependents(&plan.all_units())?))
     }
 
     /// If it fails, the service runs on, unless it could not be started again.
     fn give_way(&self) -> Result<()> {
         let Some(running) = self.running().filter(|_| !self.is_kept()) else { return Ok(()) };
         let settings @ Settings { plan, .. } = &running.settings;
-        if let Some(point) = plan.mount_point() {
-            mount::check_unused(point, &plan.all_units()).or_else(|_| {
-                mount::check_unused(point, &members::with_dependents(&plan.all_units())?)
-            })?;
-        }
         // The till sells meanwhile.
         go_on(units::stop_or_kill(&plan.optional));
         let began = Instant::now();
@@ -247,10 +334,11 @@ impl Worker {
                     .map_or(Ok(()), |(device, point, kind)| mount::release(device, point, kind))
             });
         if let Err(obstacle) = released {
-            let resumed = plan
-                .mount_point()
-                .map_or(Ok(()), mount::check)
-                .and_then(|()| self.open_to_clients(settings, None));
+            let resumed = plan.mount_point().map_or(Ok(()), mount::check).and_then(|()| {
+                ensure!(!self.board().is_halting, "the start was called off");
+                self.keep_address(&running)?;
+                self.start_units(&running)
+            });
             resumed.inspect_err(|_| self.halt())?;
             return Err(obstacle);
         }
@@ -304,7 +392,7 @@ impl Worker {
 
     fn finish(&self) {
         let name = self.board().settings.name.clone();
-        self.running().iter().for_each(|running| running.detach());
+        self.running().and_then(|it| it.attachment.clone()).inspect(|it| it.detach());
         go_on(detach_orphans(&name));
         go_on(remove_file(&Settings::path_in_use(&name)));
         let mut board = self.board();
@@ -327,7 +415,8 @@ impl Worker {
             watches.units.forget_old();
             return Ok(());
         };
-        if self.waited(&running).is_some() {
+        if self.waited(&running).is_some() && running.end().is_none() {
+            self.board().seen_at = Instant::now();
             return Ok(());
         }
         let mounted = running.settings.plan.mount_point().map_or(Ok(()), mount::check);
@@ -344,10 +433,12 @@ impl Worker {
         let mut board = self.board();
         (board.lapse, board.warning) = (watches.units.lapse(), watches.optional.warning());
         board.failed_check = failed_check;
+        board.unwatched = watches.units.unanswered().unwrap_or_default();
+        if watches.units.unanswered().is_none() {
+            board.seen_at = Instant::now();
+        }
         drop(board);
-        // Without its cable an interface may have no address at all, and stopping would not mend that.
-        let address = settings.address().filter(|it| it.interface().is_ok());
-        address.map_or(Ok(()), |address| address.hold(None))
+        self.keep_address(&running)
     }
 
     /// The optional units and the check change under a service that runs on. Returns what it runs by.

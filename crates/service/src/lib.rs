@@ -24,5 +24,5 @@ mod status;
 
 pub use plan::Plan;
 pub use record::Record;
-pub use service::{Ask, Refusal, Service};
+pub use service::{Answers, Ask, Refusal, Service};
 pub use status::{Problem, State, Status};

@@ -35,6 +35,8 @@ pub enum Extra {
     EarlyWrites,
     /// With `--service`: faults that chance seldom combines, and a node must sell before all are mended.
     Combined,
+    /// With `--service`: a room may have no till, and a node may write much that is no sale.
+    Tills,
 }
 
 impl Extra {

@@ -105,8 +105,10 @@ fn main() -> ExitCode {
         (lasting, Kind::Lasting),
     ];
     let kind = flags.into_iter().find(|(is_set, _)| *is_set).map_or(Kind::Ordinary, |it| it.1);
-    let of_the_service = |it: &Extra| matches!(it, Extra::Shipped | Extra::Combined);
-    let is_idle = |it: &&Extra| if service { !of_the_service(it) } else { **it == Extra::Combined };
+    let of_the_service = |it: &Extra| matches!(it, Extra::Shipped | Extra::Combined | Extra::Tills);
+    let is_idle = |it: &&Extra| {
+        if service { !of_the_service(it) } else { matches!(it, Extra::Combined | Extra::Tills) }
+    };
     if let Some(&idle) = with.iter().flatten().find(is_idle) {
         eprintln!("these schedules cannot be run{}; see --help", Extra::flag(&[idle]));
         return ExitCode::from(2);

@@ -7,7 +7,7 @@ use socket2::Socket;
 use twinvol_admin::control::{Query, Response, read_query, write_line};
 use twinvol_mirror::Asker;
 use twinvol_service::Ask;
-use twinvol_service::runner::{Report, Stage};
+use twinvol_service::runner::Report;
 
 use super::tills::Tills;
 use crate::handle::{Call, Handle};
@@ -23,13 +23,11 @@ pub(super) fn ask(handle: &Handle, ask: Ask, asker: Asker) -> Result<()> {
 pub(super) fn follow_runner(handle: &Handle, first: Box<Report>, socket: &Socket) -> Result<()> {
     let tell =
         |report| handle.call(|brief| Call::Service(ServiceCall::Runner(report, brief))).wait();
-    let (mut input, mut report, mut tills) = (BufReader::new(socket), first, Tills::default());
+    let (mut input, mut report, mut tills) = (BufReader::new(socket), first, Tills::new());
     loop {
         let stage = report.stage;
-        if stage == Stage::Starting && !report.may_sell {
-            report.may_sell = tills.are_connected(&report);
-        }
-        let brief = tell(Some(report))?;
+        let sighting = tills.look(&mut report);
+        let brief = tell(Some((report, sighting)))?;
         tills.note(stage, &brief);
         let sent = write_line(&mut &*socket, &Response::Brief(brief));
         let Ok(Ok(Query::Runner(next))) = sent.map(|()| read_query(&mut input)) else {

@@ -1,42 +1,134 @@
-//! Sees whether a service that is still starting has a client on another machine.
+//! Sees what the service tells its clients on other machines.
 //!
-//! A write is a sale only if a client waits for its answer, and a database may answer long before systemd
-//! calls it started. The daemon looks, since an upgrade leaves an earlier release's runner running.
-//! See `journal/two-sellers.md`.
+//! A write is a sale only if a client gets an answer, and the kernel knows what each client has acknowledged.
+//! The daemon looks, since an upgrade leaves an earlier release's runner running. See `journal/two-sellers.md`.
 
-use twinvol_host::system::tcp_table::{Connection, Listener, TcpTable};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use twinvol_host::system::control_groups;
+use twinvol_host::system::tcp_table::{Connection, Ends, Listener, TcpTable};
+use twinvol_service::Answers;
 use twinvol_service::runner::{Brief, Report, Stage, Task};
 
-#[derive(Default)]
+use crate::service::Sighting;
+
+/// A connection that has ended is kept for this long, since the two nodes may just have parted.
+const NEWS_OF_PARTING: Duration = Duration::from_secs(2);
+
 pub(super) struct Tills {
-    /// The listeners from before the start, which are not the service's. `None` if that was not seen.
-    earlier: Option<Vec<Listener>>,
+    /// `None` if the kernel does not show its sockets.
+    ends: Option<Ends>,
+    ended: Vec<Connection>,
+    /// The listeners from before the last start. `None` if that was not seen.
+    earlier: Option<BTreeSet<u64>>,
+    /// The systemd service of each listener, if it has one.
+    owners: BTreeMap<u64, Option<String>>,
+    lines: BTreeMap<u64, Line>,
+    is_apart: bool,
+}
+
+/// What has been counted of one connection.
+#[derive(Clone, Copy, Default)]
+struct Line {
+    counted: Option<Connection>,
+    /// As it was at a look that found some of its data unacknowledged.
+    awaited: Option<Connection>,
 }
 
 impl Tills {
-    /// To be called before the runner gets the brief.
-    pub(super) fn note(&mut self, stage: Stage, brief: &Brief) {
-        if stage != Stage::Starting {
-            let starts = brief.order.is_some_and(|it| it.task == Task::Start);
-            self.earlier = starts.then(|| TcpTable::read().listeners);
+    pub(super) fn new() -> Tills {
+        Tills {
+            ends: TcpTable::read().and_then(|_| Ends::watch()).ok(),
+            ended: Vec::new(),
+            earlier: None,
+            owners: BTreeMap::new(),
+            lines: BTreeMap::new(),
+            is_apart: true,
         }
     }
 
-    pub(super) fn are_connected(&self, report: &Report) -> bool {
-        let TcpTable { listeners, connections } = TcpTable::read();
-        let address =
-            report.plan.address.as_ref().and_then(|it| it.split('/').next()?.parse().ok());
-        let is_the_services = |listener: &Listener, connection: &Connection| match &self.earlier {
-            Some(earlier) => !earlier.contains(listener),
-            None => Some(connection.own.ip()) == address,
+    /// To be called before the runner gets the brief.
+    pub(super) fn note(&mut self, stage: Stage, brief: &Brief) {
+        self.is_apart = brief.is_apart;
+        if stage != Stage::Starting && brief.order.is_some_and(|it| it.task == Task::Start) {
+            let listeners = TcpTable::read().map(|it| it.listeners);
+            self.earlier = listeners.ok().map(|all| all.iter().map(|it| it.id).collect());
+        }
+    }
+
+    /// A start that holds a client's connection may sell, though systemd calls no unit started.
+    pub(super) fn look(&mut self, report: &mut Report) -> Sighting {
+        let is_needed = match report.stage {
+            Stage::Idle | Stage::Fencing => false,
+            Stage::Starting => true,
+            Stage::Running | Stage::Stopping => self.is_apart,
         };
-        // Units talk to each other during a recovery too.
-        let is_remote =
-            |it: &&Connection| it.other.ip() != it.own.ip() && !it.other.ip().is_loopback();
-        connections.iter().filter(is_remote).any(|connection| {
-            listeners
-                .iter()
-                .any(|it| it.has_accepted(connection) && is_the_services(it, connection))
-        })
+        let table = is_needed.then(TcpTable::read).and_then(Result::ok);
+        self.ended.retain(|it| it.sent_at.elapsed() < NEWS_OF_PARTING);
+        self.ended.extend(self.ends.iter().flat_map(Ends::take));
+        let (at, mut answers) = (Instant::now(), Vec::new());
+        let last_lines = std::mem::take(&mut self.lines);
+        if let Some(TcpTable { listeners, connections }) = table {
+            self.learn_owners(&listeners);
+            // One that has ended since the table was read is in both, and its end is the later.
+            let all = connections.into_iter().chain(std::mem::take(&mut self.ended));
+            let mut tills = BTreeMap::from_iter(all.map(|it| (it.id, it)));
+            tills.retain(|_, it| self.is_a_tills(it, &listeners, report));
+            let is_up = report.stage == Stage::Running
+                || (report.stage == Stage::Starting && report.may_sell);
+            report.may_sell |= !is_up && tills.values().any(|it| it.is_held);
+            for (id, connection) in tills {
+                let last = last_lines.get(&id).copied();
+                let has_lasted = last.is_some() && connection.is_held;
+                let line = self.lines.entry(id).or_insert(last.unwrap_or_default());
+                answers.extend(line.follow(connection).map(|(count, sent_at)| Answers {
+                    count,
+                    age: at.saturating_duration_since(sent_at),
+                    may_be_refusals: !is_up && !has_lasted,
+                }));
+            }
+        }
+        Sighting { at, answers: self.ends.as_ref().map(|_| answers) }
+    }
+
+    fn learn_owners(&mut self, listeners: &[Listener]) {
+        if listeners.iter().any(|it| !self.owners.contains_key(&it.id)) {
+            let services = control_groups::other_services();
+            let owner = |it: &Listener| services.get(&it.group?).cloned();
+            self.owners = listeners.iter().map(|it| (it.id, owner(it))).collect();
+        }
+    }
+
+    fn is_a_tills(&self, connection: &Connection, listeners: &[Listener], report: &Report) -> bool {
+        let address = || report.plan.address.as_ref()?.split('/').next()?.parse().ok();
+        // A listener may have no unit, as in a container or in the kernel.
+        let is_the_services = |it: &Listener| match (&self.owners[&it.id], &self.earlier) {
+            (Some(unit), _) => report.plan.units.contains(unit),
+            (None, Some(earlier)) => !earlier.contains(&it.id),
+            (None, None) => Some(connection.own.ip()) == address(),
+        };
+        // Units talk to each other during a recovery too, and `--check` asks them all the time.
+        let other = connection.other.ip();
+        other != connection.own.ip()
+            && !other.is_loopback()
+            && listeners.iter().any(|it| it.has_accepted(connection) && is_the_services(it))
+    }
+}
+
+impl Line {
+    /// How many more answers the client has acknowledged, and when the last of them was sent.
+    fn follow(&mut self, now: Connection) -> Option<(u64, Instant)> {
+        let has_arrived = |it: &Connection| it.sent_bytes <= now.acknowledged_bytes;
+        let arrived = [Some(now), self.awaited].into_iter().flatten().find(has_arrived);
+        self.awaited = self.awaited.filter(|it| !has_arrived(it)).or(Some(now));
+        let arrived =
+            arrived.filter(|it| it.sent_bytes > self.counted.map_or(0, |it| it.sent_bytes))?;
+        // Of what came before the first look, only the last answer's time is known.
+        let segments = self
+            .counted
+            .replace(arrived)
+            .map(|it| arrived.sent_segments.saturating_sub(it.sent_segments));
+        Some((segments.unwrap_or(1).max(1).into(), arrived.sent_at))
     }
 }

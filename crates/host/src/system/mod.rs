@@ -2,6 +2,7 @@
 
 pub mod apart;
 pub mod clock;
+pub mod control_groups;
 pub mod cores;
 pub mod lifeline;
 pub mod memory;

@@ -20,23 +20,34 @@ const UNOPENED_ALARM: Duration = Duration::from_secs(4);
 const HUNG: Duration = Duration::from_secs(60);
 /// This is enough once an operator wants them stopped anyway.
 const SEEMS_HUNG: Duration = Duration::from_secs(20);
+/// Units without a mount wait this long for a disk or the link, which is about as long as a file system lasts.
+const WITHOUT_VOLUME: Duration = Duration::from_secs(30);
+const STRANDED: &str = "this node has neither a disk nor its link";
 
 impl Service {
     /// `was_away`: this daemon has stood still. `was_written`: the volume has changed since the last turn.
     pub(super) fn note_signs_of_life(&mut self, was_away: bool, was_written: bool) {
-        let is_excused = was_away
-            || self.stage() != Stage::Running
-            || self.is_detached()
-            || self.outlook.data == Data::Unusable;
         let has_mount = self.record.plan.as_ref().is_none_or(|it| !it.no_mount);
+        let lacks_disk = self.outlook.data == Data::Unusable;
+        let is_stranded = lacks_disk && self.theirs.is_none();
+        // A file system fails by itself then, and ends its units.
+        if was_away || has_mount || !is_stranded || !self.stage().is_up() {
+            self.had_volume_at = self.now;
+        }
+        // A guest's writes through the peer are not seen here.
+        let is_excused =
+            was_away || self.is_detached() || is_stranded || (lacks_disk && !has_mount);
         // The volume also changes by the writes of a holder on the other node.
         let was_written =
             was_written && self.theirs.as_ref().is_none_or(|it| it.other_holder.is_none());
-        if is_excused || has_mount || was_written || self.outlook.holder.is_some() {
+        let is_running = self.stage() == Stage::Running;
+        if is_excused || !is_running || has_mount || was_written || self.outlook.holder.is_some() {
             self.opened_at = self.now;
         }
         // Under a mount the writer may be an optional unit, and the runner sees who it is.
-        if is_excused || (was_written && !has_mount) {
+        // A move that is refused changes nothing.
+        let has_run = is_running || self.stage() == Stage::Stopping;
+        if is_excused || !has_run || (was_written && !has_mount) {
             self.excused_at = self.now;
         }
     }
@@ -46,6 +57,9 @@ impl Service {
     }
 
     pub(super) fn unanswered(&self) -> Option<String> {
+        if self.now >= self.had_volume_at + UNOPENED_ALARM {
+            return Some(format!("{STRANDED}; see `twinvol status`"));
+        }
         if self.now >= self.opened_at + UNOPENED_ALARM {
             return Some("no unit has the volume open; see the units' logs".into());
         }
@@ -68,8 +82,11 @@ impl Service {
     }
 
     pub(super) fn end_hang(&mut self) {
-        let Some(symptom) = self.hang(HUNG) else { return };
-        let reason = format!("its units have hung for {} s, and {symptom}", HUNG.as_secs());
+        let reason = match self.hang(HUNG) {
+            _ if self.now >= self.had_volume_at + WITHOUT_VOLUME => STRANDED.into(),
+            Some(symptom) => format!("its units have hung for {} s, and {symptom}", HUNG.as_secs()),
+            None => return,
+        };
         self.count_failure(self.now, reason.clone());
         self.record.stop = Some(Act::Service { asker: None, step: ServiceStep::Fail, reason });
         self.give(Task::Abort);

@@ -1,6 +1,8 @@
 //! What two linked nodes make of the clients' network. The standby asks for the seller's address all
 //! along, so both know before a cut whether it can hear the seller, and which of them has a cable.
 
+use std::time::Duration;
+
 use twinvol_mirror::Asker;
 
 use super::state::Service;
@@ -9,6 +11,8 @@ use crate::runner::{Probe, SELLERS_PROBE_INTERVAL, Stage};
 
 /// It stands where the request of an operator says how that was identified.
 pub(super) const LOST_NETWORK: &str = "the seller has lost the clients' network";
+pub(super) const LOST_SYSTEMD: &str = "the seller cannot ask systemd about its units";
+const UNWATCHED_LIMIT: Duration = Duration::from_secs(60);
 /// So many of a standby's questions in a row may go unanswered by chance.
 const MISSED_CHECKS: u32 = 3;
 
@@ -58,14 +62,23 @@ impl Service {
         })
     }
 
-    /// No client reaches this seller, and they could reach the standby. It is an ordinary move, which
-    /// loses nothing, and is asked for again if it is refused.
-    pub(super) fn leave_lost_network(&mut self, theirs: &Note) {
+    /// No client reaches this seller, and they could reach the standby; or nothing would restart its units.
+    /// It is an ordinary move, which loses nothing, and is asked for again if it is refused.
+    pub(super) fn leave_unfit_seller(&mut self, theirs: &Note) {
         let takeover = self.record.plan.as_ref().and_then(|it| it.takeover());
-        let is_due = takeover.is_some_and(|wait| self.now >= self.reachable_at + wait);
+        let is_unwatched = self.stage() == Stage::Running
+            && self.request().is_none()
+            && self.now >= self.request_moved_at + UNWATCHED_LIMIT
+            && theirs.check != Probe::NoNetwork
+            && self.runner.as_ref().is_some_and(|it| it.unwatched >= UNWATCHED_LIMIT);
+        let cause = match takeover {
+            Some(wait) if self.now >= self.reachable_at + wait => LOST_NETWORK,
+            Some(_) if is_unwatched => LOST_SYSTEMD,
+            _ => return,
+        };
         let peer = self.peer().to_owned();
-        if is_due && self.answer.is_none() && !theirs.is_failing && self.check_move(&peer).is_ok() {
-            let mut asker = Asker::new("twinvol", LOST_NETWORK, None);
+        if self.answer.is_none() && !theirs.is_failing && self.check_move(&peer).is_ok() {
+            let mut asker = Asker::new("twinvol", cause, None);
             asker.node.clone_from(&self.name);
             let (number, goal) = (self.next_number(), Goal::On(peer));
             self.ours.request = Some(Request { number, goal, asker, replaces: None });

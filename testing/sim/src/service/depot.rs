@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use twinvol_mirror::{Access, Asker, Command, CommandId, Config, Notice};
 use twinvol_service::runner::{Brief, Departure, Probe, SELLERS_PROBE_INTERVAL, Stage, Task};
-use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
+use twinvol_service::{Answers, Ask, Plan, Problem, Record, Refusal, Service};
 
 use super::judge::{Judge, Scene};
 use super::runner::{Ailments, Runner};
@@ -283,6 +283,8 @@ impl Depot {
             std::mem::replace(&mut room.has_runner, !self.ailments[side].runner_is_silent);
         if room.has_runner {
             runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
+            let answer = |at| Answers { count: 1, age: time - at, may_be_refusals: false };
+            service.hear_tills(Some(runner.answers.drain(..).map(answer).collect()));
             service.hear_runner(now, Some(runner.report.clone()));
         } else if had_runner {
             service.hear_runner(now, None);

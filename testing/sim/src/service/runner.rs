@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{RequestError, RequestId};
+use twinvol_service::Plan;
 use twinvol_service::runner::{DAEMON_PATIENCE, FailedCheck, Report, Stage, Task};
 
 use crate::{Side, World};
+
+/// Units that hang in their stop are killed after this long.
+const STILL_STOP: Duration = Duration::from_secs(60);
+/// A till that has waited this long for an answer has gone.
+const TILLS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What is wrong with a machine. It outlasts a boot.
 #[derive(Clone, Copy, Default)]
@@ -18,8 +24,16 @@ pub struct Ailments {
     pub start_hangs: bool,
     /// It writes all the time while it starts, as a database does that recovers. No unit sells meanwhile.
     pub start_recovers: bool,
+    /// No till is in its reach, so none of its writes is a sale.
+    pub has_no_till: bool,
+    /// It writes all the time, beside its sales.
+    pub keeps_house: bool,
+    /// It sells before systemd calls any unit started.
+    pub sells_early: bool,
     pub optional_unit_fails: bool,
     pub check_fails: bool,
+    /// The runner cannot ask it about the units.
+    pub systemd_is_mute: bool,
     /// It runs, and neither works nor stops until it is killed.
     pub unit_hangs: bool,
     pub mount_is_busy: bool,
@@ -50,7 +64,16 @@ pub(super) struct Runner {
     pub(super) attached_at: Duration,
     pub(super) heard_at: Duration,
     pub(super) listened_at: Duration,
+    /// Every write that was answered.
     pub(super) sales: u64,
+    /// Those of them that a till was told of.
+    pub(super) told: u64,
+    /// When it was, as far as the daemon has yet to see that.
+    pub(super) answers: Vec<Duration>,
+    /// When a till asked for the write that is under way.
+    asked_at: Option<Duration>,
+    next_chore: Duration,
+    watched_at: Duration,
     pub(super) wrote_at: Duration,
     /// When the check last passed in this run.
     pub(super) passed_at: Option<Duration>,
@@ -104,7 +127,7 @@ impl Runner {
         if writes
             && !ailments.runner_lags
             && !(ailments.unit_hangs && self.report.stage == Stage::Running)
-            && let Err(trouble) = self.sell(world, side)
+            && let Err(trouble) = self.sell(world, side, ailments)
         {
             self.is_mounted = false;
             // Nothing tells the runner what has become of a unit's own connection.
@@ -123,9 +146,22 @@ impl Runner {
         if ailments.report_is_old {
             self.report.served = self.report.served.saturating_sub(Duration::from_secs(10));
         }
-        self.report.may_sell = self.has_address && ailments.start_hangs && !ailments.start_recovers;
+        self.report.may_sell = self.starts_and_sells(ailments) && !ailments.sells_early;
         self.report.lapse = ailments.unit_crashes.then(|| "the unit has crashed".into());
         self.report.warning = ailments.optional_unit_fails.then(|| "camera has crashed".into());
+        if !ailments.systemd_is_mute || self.report.stage != Stage::Running {
+            self.watched_at = now;
+        }
+        self.report.unwatched = now - self.watched_at;
+        if self.report.unwatched >= Duration::from_secs(30) {
+            self.report.lapse = Some("systemd does not answer".into());
+        }
+        let Plan { no_mount, takeover_seconds, .. } = self.report.plan;
+        let is_unheard =
+            now >= self.heard_at + DAEMON_PATIENCE && self.report.stage == Stage::Running;
+        if no_mount && takeover_seconds.is_some() && is_unheard {
+            self.fail("the daemon stayed away");
+        }
         self.check(now, ailments);
         self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
         match self.report.stage {
@@ -137,7 +173,7 @@ impl Runner {
                 return !ailments.fence_fails;
             }
             Stage::Starting if !self.is_mounted => {}
-            Stage::Starting | Stage::Running if address_answers && !self.has_address => {
+            Stage::Starting if address_answers && !self.has_address => {
                 self.fail("the address is taken")
             }
             Stage::Starting | Stage::Running if self.report.is_detached => {}
@@ -146,11 +182,11 @@ impl Runner {
             Stage::Starting | Stage::Running => {
                 (self.report.stage, self.has_address) = (Stage::Running, true)
             }
-            Stage::Stopping if ailments.unit_hangs => {}
             Stage::Stopping if self.may_refuse && ailments.mount_is_busy => {
                 self.report.stage = Stage::Running;
                 self.report.trouble = Some("the mount is busy".into());
             }
+            Stage::Stopping if ailments.unit_hangs && now < self.done_at + STILL_STOP => {}
             Stage::Stopping => {
                 (self.report.stage, self.has_address) = (Stage::Idle, false);
                 match is_needed {
@@ -166,7 +202,10 @@ impl Runner {
     /// The check of a virtual machine fails while its volume is away, and its writes are not seen here.
     fn check(&mut self, now: Duration, ailments: Ailments) {
         let is_stalled = self.sale.is_some() || !self.is_mounted;
-        let is_checked = self.report.plan.has_check && self.report.stage == Stage::Running;
+        let is_refusing =
+            self.report.stage == Stage::Stopping && self.may_refuse && ailments.mount_is_busy;
+        let is_checked =
+            self.report.plan.has_check && (self.report.stage == Stage::Running || is_refusing);
         let fails = ailments.check_fails || ailments.unit_hangs || is_stalled;
         if is_checked && !fails {
             self.passed_at = Some(now);
@@ -196,15 +235,34 @@ impl Runner {
         self.report.trouble = Some(trouble.into());
     }
 
+    fn starts_and_sells(&self, ailments: Ailments) -> bool {
+        self.has_address && ailments.start_hangs && !ailments.start_recovers
+    }
+
     /// A write connects again by itself, as the same process.
-    fn sell(&mut self, world: &mut World, side: Side) -> Result<(), &'static str> {
+    fn sell(
+        &mut self,
+        world: &mut World,
+        side: Side,
+        ailments: Ailments,
+    ) -> Result<(), &'static str> {
         let (now, is_connected) = (world.now(), world.connection(side).is_some());
         let outcome = self.sale.and_then(|sale| world.take_outcome(sale));
         if outcome.is_some() || !is_connected {
             self.sale = None;
         }
+        let has_till = !ailments.has_no_till
+            && !ailments.has_no_network
+            && match self.report.stage {
+                Stage::Starting => self.starts_and_sells(ailments),
+                stage => stage == Stage::Running,
+            };
         match outcome {
             Some(Ok(_)) => {
+                if has_till && self.asked_at.is_some_and(|at| now < at + TILLS_PATIENCE) {
+                    self.told += 1;
+                    self.answers.push(now);
+                }
                 (self.is_mounted, self.sales, self.wrote_at) = (true, self.sales + 1, now)
             }
             Some(Err(RequestError::Fenced)) => return Err("the device was fenced"),
@@ -220,11 +278,16 @@ impl Runner {
         if !self.report.is_detached {
             self.attached_at = now;
         }
-        if self.sale.is_none() && (now >= self.next_sale || !is_connected) {
+        let is_due = now >= self.next_sale || !is_connected;
+        if self.sale.is_none() && (is_due || (ailments.keeps_house && now >= self.next_chore)) {
             let block =
                 world.layout().block(1 + u32::try_from(self.sales % 20).expect("it is small"));
             self.sale = Some(world.start_write(side, block));
-            self.next_sale = now + Duration::from_secs(1 + self.sales % 4);
+            self.asked_at = (is_due && has_till).then_some(now);
+            self.next_chore = now + Duration::from_millis(200);
+            if is_due {
+                self.next_sale = now + Duration::from_secs(1 + self.sales % 4);
+            }
         }
         Ok(())
     }

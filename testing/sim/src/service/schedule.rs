@@ -87,6 +87,23 @@ const COMBINED_FAULTS: &[(&str, Step)] = &[
     }),
 ];
 
+const TILLS_FAULTS: &[(&str, Step)] = &[
+    ("no till", |depot, side| depot.ailments[side].has_no_till = true),
+    ("housekeeping", |depot, side| depot.ailments[side].keeps_house = true),
+    ("early sales", |depot, side| {
+        (depot.ailments[side].start_hangs, depot.ailments[side].sells_early) = (true, true);
+    }),
+    ("two sellers and one till", |depot, side| {
+        depot.ailments[side].has_no_till = false;
+        let other = &mut depot.ailments[side.peer()];
+        (other.has_no_till, other.keeps_house) = (true, true);
+        depot.pair.cut_link();
+        depot.tills_are_cut = true;
+        linger(depot, 70_000);
+        depot.tills_are_cut = depot.rng.bool();
+    }),
+];
+
 const REPAIRS: &[(&str, Step)] = &[
     ("heal", |depot, _| {
         depot.pair.heal_link();
@@ -119,6 +136,7 @@ pub fn run(extras: &[Extra], seed: u64, trace: bool) -> Coverage {
     depot.pair.set_link_latency(Duration::from_micros(if rng.bool() { 300 } else { 8000 }));
     let later = LATER_FAULTS.iter().filter(|_| extras.contains(&Extra::Shipped));
     let later = later.chain(COMBINED_FAULTS.iter().filter(|_| extras.contains(&Extra::Combined)));
+    let later = later.chain(TILLS_FAULTS.iter().filter(|_| extras.contains(&Extra::Tills)));
     let faults = Vec::from_iter(FAULTS.iter().chain(later).filter(|_| rng.u8(..5) < 2));
     for _ in 0..rng.u8(10..40) {
         let fault = rng.choice(&faults).copied().filter(|_| rng.bool());

@@ -1,0 +1,180 @@
+//! Sees whether the units are at work, which tells a busy one from one that hangs.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::settings::Settings;
+use crate::{mount, units};
+
+/// A stop in which the units do no work for this long has hung.
+const STILL_STOP: Duration = Duration::from_secs(60);
+/// A unit that spins is at work for ever.
+const LONGEST_STOP: Duration = Duration::from_secs(600);
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+/// A twentieth of a core. A command that only polls for its database's end takes less.
+const TICKS_PER_LOOK: u64 = 10;
+
+/// As of one look.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Work {
+    /// All that they have read from storage and written.
+    bytes: u64,
+    /// Their time on the cores, in hundredths of a second.
+    ticks: u64,
+    /// A thread runs, or waits for a core.
+    runs: bool,
+    awaits_disk: bool,
+}
+
+/// Judges a stop.
+pub(crate) struct Progress {
+    began: Instant,
+    worked_at: Instant,
+    looked_at: Instant,
+    last: Option<Work>,
+}
+
+impl Work {
+    /// That of the units' processes, and of any others with a file on the volume, such as a unit's container.
+    /// Optional units and the check itself say nothing about the till.
+    pub(crate) fn of(settings: &Settings) -> Work {
+        let plan = &settings.plan;
+        let device = mount::device_at(plan.mount_point()).unwrap_or_default();
+        let ignored = [&plan.optional[..], &[units::runner(&settings.name)]].concat();
+        let serves_nfs = plan.units.iter().any(|it| it.starts_with("nfs-"));
+        let (mut work, mut has_open_file) = (Work::default(), false);
+        for process in fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()) {
+            if mount::is_in_units(&process, &ignored) == Some(false) {
+                let uses = device.is_some_and(|it| mount::uses(&process, it));
+                has_open_file |= uses;
+                if uses
+                    || mount::is_in_units(&process, &plan.units) == Some(true)
+                    || (serves_nfs && read(&process, "comm") == "nfsd\n")
+                {
+                    work.add(&process);
+                }
+            }
+        }
+        // Then the writer is in the kernel, or closes each file. Only an optional unit could pass for it.
+        if let Some(device) = device.filter(|_| !has_open_file && plan.optional.is_empty()) {
+            work.bytes = work.bytes.wrapping_add(bytes_moved(device));
+        }
+        work
+    }
+
+    /// `None` if a thread runs, or waits for a core or a disk.
+    pub(crate) fn idle_bytes(self) -> Option<u64> {
+        (!self.runs && !self.awaits_disk).then_some(self.bytes)
+    }
+
+    fn add(&mut self, process: &Path) {
+        for thread in fs::read_dir(process.join("task")).into_iter().flatten().flatten() {
+            let stat = read(&thread.path(), "stat");
+            let fields = stat.rsplit_once(") ").map_or("", |(_, fields)| fields);
+            self.runs |= fields.starts_with('R');
+            self.awaits_disk |= fields.starts_with('D');
+            self.ticks += sum(fields, [11, 12]);
+        }
+        for line in read(process, "io").lines() {
+            if let Some(("read_bytes" | "write_bytes", bytes)) = line.split_once(": ") {
+                self.bytes = self.bytes.wrapping_add(bytes.parse().unwrap_or(0));
+            }
+        }
+    }
+}
+
+impl Progress {
+    pub(crate) fn new(now: Instant) -> Progress {
+        Progress { began: now, worked_at: now, looked_at: now, last: None }
+    }
+
+    /// Whether the units have had their time.
+    pub(crate) fn is_over(&mut self, now: Instant, look: impl FnOnce() -> Work) -> bool {
+        if now >= self.looked_at + LOOK_INTERVAL && now < self.worked_at + STILL_STOP {
+            let work = look();
+            let has_worked = |last: Work| {
+                work.awaits_disk
+                    || work.bytes != last.bytes
+                    || work.ticks >= last.ticks + TICKS_PER_LOOK
+            };
+            if self.last.replace(work).is_some_and(has_worked) {
+                self.worked_at = now;
+            }
+            self.looked_at = now;
+        }
+        now >= (self.worked_at + STILL_STOP).min(self.began + LONGEST_STOP)
+    }
+}
+
+fn bytes_moved(device: u64) -> u64 {
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let stat = read(&PathBuf::from(format!("/sys/dev/block/{major}:{minor}")), "stat");
+    sum(&stat, [2, 6]).wrapping_mul(512)
+}
+
+fn read(folder: &Path, file: &str) -> String {
+    fs::read_to_string(folder.join(file)).unwrap_or_default()
+}
+
+fn sum(fields: &str, places: [usize; 2]) -> u64 {
+    places.iter().filter_map(|&it| fields.split_whitespace().nth(it)?.parse::<u64>().ok()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::thread;
+
+    use super::*;
+    use crate::tool;
+
+    #[test]
+    fn a_process_that_computes_is_at_work_and_one_that_sleeps_is_not() {
+        for (script, is_idle) in [("while :; do :; done", false), ("exec sleep 100", true)] {
+            let mut child = Command::new("sh").args(["-c", script]).spawn().unwrap();
+            let process = PathBuf::from(format!("/proc/{}", child.id()));
+            let settles = (0..6000).any(|_| {
+                thread::sleep(Duration::from_millis(10));
+                let mut work = Work::default();
+                work.add(&process);
+                work.idle_bytes().is_some() == is_idle
+            });
+            child.kill().unwrap();
+            child.wait().unwrap();
+            assert!(settles, "{script}");
+        }
+    }
+
+    /// Q77.
+    #[test]
+    fn a_writer_that_no_process_shows_is_at_work_unless_it_may_be_an_optional_unit() {
+        let scratch = tempfile::TempDir::with_prefix("twinvol-work-").unwrap();
+        let point = format!("{}/mount", scratch.path().display());
+        let script = "truncate -s 16M $0.img; mkfs.ext4 -q $0.img; mount --mkdir $0.img $0";
+        tool::run("sh", ["-ec", script, &point]).unwrap();
+        let mut settings = Settings::example("depot", &["files.service"]);
+        settings.plan.mount.clone_from(&point);
+        let seems_to_work = [vec![], vec!["camera.service".to_owned()]].map(|optional| {
+            settings.plan.optional = optional;
+            let before = Work::of(&settings).idle_bytes();
+            tool::run("sh", ["-ec", "echo sale >>$0/receipts; sync $0/receipts", &point]).unwrap();
+            Work::of(&settings).idle_bytes() != before
+        });
+        mount::abandon(&point).unwrap();
+        assert_eq!(seems_to_work, [true, false]);
+    }
+
+    /// Q76.
+    #[test]
+    fn a_stop_is_over_after_a_minute_without_work_and_after_ten_with_it() {
+        let over_at = |work: fn(u64) -> Work| {
+            let began = Instant::now();
+            let mut progress = Progress::new(began);
+            (0..4000).find(|&it| progress.is_over(began + Duration::from_secs(it), || work(it)))
+        };
+        assert_eq!(over_at(|ticks| Work { ticks, runs: true, ..Work::default() }), Some(60));
+        assert_eq!(over_at(|it| Work { bytes: it.min(200), ..Work::default() }), Some(260));
+        assert_eq!(over_at(|it| Work { ticks: it * 100, ..Work::default() }), Some(600));
+    }
+}
