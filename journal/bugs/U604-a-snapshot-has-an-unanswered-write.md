@@ -1,17 +1,21 @@
-# U604: A snapshot has a write that a read had seen replaced
+# U604: The oracle misses the volume between a snapshot's request and its answer
 
-Status: open
-Found by: seed 52000000521432 of `--restores --with trims,impatience,snapshots,leads`, on 143aab1f.
+Status: fixed
+Found by: seed 52000000521432 of `--restores --with trims,impatience,snapshots,leads`.
 
-## How it shows
+## How it showed
 
-After power losses on both nodes, a snapshot has a write that was never answered. A read had already returned something else in its place.
+A snapshot had a write that, by the oracle, a read had seen replaced.
 
 ## Cause
 
-The snapshot was asked for just before a `promote` of an older one, which had that write, and was taken after it. So it seems to show the promoted volume,
-and the oracle may be wrong to judge it by the time of the request. That is not confirmed.
+The product was right. The snapshot was asked for at 3.302 s, an older one was promoted at 3.315, and it was taken at 3.782. At 3.790 a discard was acknowledged, and then the snapshot.
+So it was the volume of a moment within its request. The oracle allowed only the volumes of the request and of the answer, and neither had that write.
+
+## Fix
+
+It also allows what the node served when it first listed the snapshot.
 
 ## Test
 
-None: the seed did not shrink in the time that it was given.
+The story `a-snapshot-across-a-promotion`.

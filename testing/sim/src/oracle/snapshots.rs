@@ -27,6 +27,8 @@ pub(super) struct Snapshots {
 struct Taken {
     made: Tick,
     version: Version,
+    /// What its node served when it first listed it.
+    served: Version,
     /// What each cell has been read as, on either node.
     cells: BTreeMap<usize, WriteId>,
 }
@@ -100,7 +102,8 @@ impl Oracle {
             assert_eq!(namesakes, 1, "{side} has two snapshots of one name");
             if !self.is_snapshot(it.id) {
                 let (made, version) = (self.tick, self.unknown().version);
-                self.snapshots.taken.insert(it.id, Taken { made, version, cells: BTreeMap::new() });
+                let (served, cells) = (self.served(side), BTreeMap::new());
+                self.snapshots.taken.insert(it.id, Taken { made, version, served, cells });
             }
             let was_held = self.snapshots.listed(side, it.id).is_some_and(|it| !it.given_up);
             let was_full = self.nodes[side].full.since(self.snapshots.taken[&it.id].made);
@@ -155,6 +158,8 @@ impl Oracle {
             (_, &Ok(Answer::Taken(id))) if self.is_snapshot(id) => {
                 let mut version = volume.expect("it was asked for");
                 version.or(&self.served(side));
+                // A promotion can put another volume between those two.
+                version.or(&self.snapshots.taken[&id].served);
                 let taken = self.snapshots.taken.get_mut(&id).expect("it was just seen");
                 taken.version = version;
                 let (cells, has_same_peer) = (taken.cells.clone(), self.replaced_at < taken.made);
