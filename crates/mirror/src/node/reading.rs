@@ -2,7 +2,7 @@
 
 use twinvol_store::Set;
 
-use super::state::Node;
+use super::state::{Node, Phase};
 use crate::api::{Awaited, Export, RequestError};
 use crate::origin::Origin;
 use crate::parts::Parts;
@@ -28,6 +28,12 @@ impl Node {
             Source::from(self.position().wait(Awaited::Verdict)),
             self.phase.session().is_some_and(|session| session.is_fed()),
         );
+        // What this disk cannot give, the peer's may in a moment.
+        let expects_peer = match self.phase {
+            Phase::Alone => self.timers.looking_until.is_some(),
+            Phase::Meeting(_) => true,
+            Phase::Strangers(_) | Phase::Session(_) => false,
+        };
         let is_pinned = self.phase.session().is_some_and(|session| session.is_pinned(&self.parts));
         let lease = self.needs_lease().then_some(&self.lease);
         let (may_prove_behind, reprieve) = (self.may_prove_behind(), self.reprieve_for_disk());
@@ -65,6 +71,7 @@ impl Node {
                 match (version.filter(is_here), unusable) {
                     (Some(version), None) => Source::Local(version),
                     _ if peer_has_disk => Source::Peer,
+                    _ if expects_peer => wait,
                     _ => unusable.unwrap_or(Source::Fail(RequestError::Unavailable)),
                 }
             }
@@ -72,6 +79,14 @@ impl Node {
                 let replica = versions.replica_named(id).filter(|_| !is_fed);
                 let replica = replica.or(versions.former_replica(id));
                 let Some(copy) = versions.catalogue().get(id) else {
+                    // A new disk has yet to hear of the snapshots and the copies.
+                    let is_new = versions.ledger().empty && read.origin.client().is_some();
+                    if is_new
+                        && versions.replica_named(id).is_none()
+                        && (peer_has_disk || expects_peer)
+                    {
+                        return if peer_has_disk { Source::Peer } else { wait };
+                    }
                     let cut = || versions.bases().named_cut().filter(|it| it.0 == id);
                     return unusable
                         .or(replica.or_else(|| Some(cut()?.1)).map(Source::Local))
@@ -86,6 +101,7 @@ impl Node {
                 match (copy.version.filter(is_here), unusable) {
                     (Some(version), None) => Source::Local(version),
                     _ if peer_has_disk && !copy.lost => Source::Peer,
+                    _ if expects_peer && !copy.lost => wait,
                     // A salvage must still be able to find the blocks that are here.
                     _ => unusable
                         .or(copy

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_store::VersionId;
 
 use super::bases::{Base, Bases, Cover, Cut, Held};
 use super::catalogue::fingerprint;
@@ -174,14 +173,6 @@ impl Versions {
     pub(crate) fn copy_beside_base(&self, id: CopyId) -> Option<CopyId> {
         let mut copies = self.catalogue.copies_of_base(id);
         Some(copies.find(|it| it.flawless_version(self.contents()).is_some())?.listing.id)
-    }
-
-    /// If that version is a base's: the replica or the copy, which has most of what the volume has left behind.
-    pub(super) fn other_side_of_base(&self, version: VersionId) -> Option<VersionId> {
-        let id = self.bases().all().iter().find(|it| it.version() == Some(version))?.id;
-        let replica =
-            self.replica().filter(|_| self.bases().of_sides().is_some_and(|it| it.id == id));
-        replica.or_else(|| self.catalogue.copies_of_base(id).find_map(|it| it.version))
     }
 
     /// And has not been given up.

@@ -240,3 +240,62 @@ fn a_resync_that_does_not_fit_costs_only_the_snapshots_whose_room_it_needs() {
         assert_eq!(names(&pair, B), ["tue", "wed"]);
     }
 }
+
+/// Q7. The snapshots share their blocks, so together they hold no more than one does.
+#[test]
+fn a_resync_that_cannot_fit_costs_no_snapshot() {
+    let mut pair =
+        filled_with(Setup { reserve_blocks: Some(0), ..Setup::new(6, Layout::dense(600)) });
+    let all = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
+    all.iter().for_each(|name| _ = take(&mut pair, A, name));
+    write_all(&mut pair, A, 0..100);
+    pair.run_for(millis(10_000));
+    pair.split_writing(A, &Vec::from_iter(100..600), &[]);
+    pair.limit_disk(B, Some(0));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    assert_ne!(pair.status(B).state, State::Connected, "the resync was not to fit");
+    assert_eq!(names(&pair, B), all);
+}
+
+/// Q7.
+#[test]
+fn a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too() {
+    let mut pair = filled_with(Setup::new(6, Layout::dense(300)));
+    let first = take(&mut pair, A, "mon");
+    take(&mut pair, A, "tue");
+    // The volume becomes a copy, with all the snapshots' blocks.
+    pair.write(A, 0);
+    crate::promote(&mut pair, A, first, false).unwrap();
+    pair.heal_until(State::Diverged);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    write_all(&mut pair, A, 1..100);
+    pair.run_for(millis(10_000));
+    pair.separate();
+    pair.limit_disk(A, Some(0));
+    assert!((100..300).any(|block| pair.try_write(A, block).is_err()), "the disk was to fill");
+    assert_eq!(names(&pair, A), ["mon", "tue"]);
+}
+
+/// Q207.
+#[test]
+fn a_snapshot_is_read_without_an_error_as_its_nodes_disk_fails_and_is_replaced() {
+    for seed in 0..4 {
+        let mut pair = crate::filled_pair(seed);
+        let id = take(&mut pair, A, "mon");
+        let read_for_a_while = |pair: &mut Pair| {
+            for _ in 0..300 {
+                let read = pair.start_snapshot_read(A, id, Vec::new(), 0..CELLS);
+                pair.wait_for(read).unwrap();
+            }
+        };
+        pair.break_disk(A);
+        pair.begin_write(A, 1);
+        pair.run_for(millis(1));
+        read_for_a_while(&mut pair);
+        assert!(pair.attach(A, true));
+        read_for_a_while(&mut pair);
+    }
+}
