@@ -124,3 +124,17 @@ fn a_cut_or_a_power_loss_at_any_step_of_the_change_costs_nothing() {
         at_each_step(|pair| pair.split_writing(side, &[2], &[]));
     }
 }
+
+/// Q12.
+#[test]
+fn a_winner_takes_a_promotion_after_the_lead_has_moved() {
+    let mut pair = distant(shared(1));
+    pair.split_writing(A, &[1], &[2]);
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    crossings(&mut pair, B);
+    crossings(&mut pair, B);
+    assert!(took_lead(&mut pair), "the lead was to move");
+    crate::promote(&mut pair, A, copy, false).unwrap();
+}
