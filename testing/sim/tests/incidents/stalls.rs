@@ -1,8 +1,10 @@
-//! Stalls within a turn, and restarts with other settings. A world has neither, so these nodes run without one.
+//! Stalls within a turn, restarts with other settings, and tickets. A world has none of those, so these nodes run without one.
 
 use std::time::Duration;
 
-use twinvol_mirror::{Config, Event, Export, Reply, Request, State};
+use twinvol_mirror::{
+    Access, Client, Command, Config, Denial, Effect, Event, Export, Reply, Request, State, Whose,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_store::{BLOCK_BYTES, Tuning};
 
@@ -75,4 +77,34 @@ fn a_long_lease_outlasts_a_restart_with_a_shorter_link_timeout() {
         assert!(depot.reply.is_none() || depot.nodes[B].state() != State::Connected);
     }
     assert!(depot.reply.is_some());
+}
+
+/// Q208. A machine that is restored with its memory has the ticket among its unused ones again.
+#[test]
+fn a_ticket_that_looks_unused_is_void_if_it_is_fenced() {
+    let mut depot = Depot::start_with(Depot::after_a_sale(A), 2, Access::Exclusive);
+    let key = format!("{}0123456789abcdef", Client::TICKET);
+    let who = Box::new(Client {
+        key: key.clone(),
+        is_process: false,
+        is_local: false,
+        name: "guest".into(),
+        program: None,
+    });
+    let order = |depot: &mut Depot, command| {
+        depot.nodes[A].handle(depot.now, Event::Command { id: 1, command });
+        depot.run(&mut |_, _| None);
+    };
+    order(&mut depot, Command::Ticket(key.clone()));
+    depot.nodes[A]
+        .handle(depot.now, Event::Opening { client: 1, who: who.clone(), writable: true });
+    depot.run(&mut |_, _| None);
+    order(&mut depot, Command::Evict(Whose::Own));
+    order(&mut depot, Command::Ticket(key));
+    depot.nodes[A].handle(depot.now, Event::Opening { client: 2, who, writable: true });
+    let mut effects = Vec::new();
+    depot.nodes[A].poll(depot.now, &mut effects);
+    let is_refusal =
+        |it: &Effect| matches!(it, Effect::Opened { result: Err(Denial::VoidTicket), .. });
+    assert!(effects.iter().any(is_refusal), "{effects:?}");
 }
