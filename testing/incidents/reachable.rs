@@ -86,7 +86,10 @@ tls.load_verify_locations('ca-cert.pem'); tls.load_cert_chain('client-cert.pem',
 tls.maximum_version = ssl.TLSVersion[sys.argv[2]]
 plain = socket.socket(socket.AF_UNIX); plain.connect(sys.argv[1]); plain.recv(18, socket.MSG_WAITALL)
 plain.sendall(struct.pack('>I', 1)); option(plain, 5)
-option(tls.wrap_socket(plain, server_hostname='localhost'), 3)
+secure = tls.wrap_socket(plain, server_hostname='localhost')
+option(secure, 3)
+# In version 1.2 a key of AES-GCM runs out after 2^24 records, and ends the connection (Q205).
+assert secure.version() == 'TLSv1.3' or 'CHACHA20' in secure.cipher()[0]
 "#;
 
 /// Whether a client whose latest version of TLS is this one can list `a`'s exports.

@@ -14,7 +14,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::{TLS12, TLS13};
-use rustls::{RootCertStore, ServerConfig};
+use rustls::{RootCertStore, ServerConfig, SupportedCipherSuite};
 use twinvol_admin::report::health::{self, Finding};
 use twinvol_host::directory::settings::NbdTls;
 use twinvol_host::system::apart::Apart;
@@ -153,14 +153,19 @@ impl InUse {
         let ends = [term.map(|it| it.ends), authorities.iter().filter_map(end).max()];
 
         let mut provider = twinvol_admin::tls::provider();
-        let older = DEFAULT_CIPHER_SUITES.iter().filter(|suite| suite.version() == &TLS12);
-        Arc::make_mut(&mut provider).cipher_suites.extend(older);
+        // Version 1.2 cannot renew a key, and one of AES-GCM lasts for 2^24 records. So ChaCha20 comes first there.
+        let mut older = Vec::from_iter(DEFAULT_CIPHER_SUITES.iter().filter_map(|it| match it {
+            SupportedCipherSuite::Tls12(suite) => Some((*it, suite.common.confidentiality_limit)),
+            SupportedCipherSuite::Tls13(_) => None,
+        }));
+        older.sort_by_key(|&(_, records)| std::cmp::Reverse(records));
+        Arc::make_mut(&mut provider).cipher_suites.extend(older.into_iter().map(|it| it.0));
         let mut roots = RootCertStore::empty();
         for certificate in authorities {
             roots.add(certificate).with_context(|| unusable(&files.client_ca))?;
         }
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-        let config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13, &TLS12])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain, key)
@@ -168,6 +173,7 @@ impl InUse {
                 let (key, certificate) = (files.key.display(), files.certificate.display());
                 format!("cannot use {key} with {certificate}; check that they belong together")
             })?;
+        config.ignore_client_order = true;
         Ok(InUse { config: Arc::new(config), pem, term, ends, rejection: None })
     }
 }
