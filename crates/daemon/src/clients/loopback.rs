@@ -17,3 +17,10 @@ pub(super) fn admits(socket: &Socket) -> io::Result<bool> {
     let own = rustix::process::geteuid().as_raw();
     Ok(end.is_ok_and(|end| end.is_open() && [0, own].contains(&end.uid)))
 }
+
+/// Whether the other end is on this machine, and no process has it any more.
+pub(super) fn is_closed(socket: &Socket) -> bool {
+    let addresses =
+        || socket.peer_addr().ok()?.as_socket().zip(socket.local_addr().ok()?.as_socket());
+    addresses().is_some_and(|(theirs, ours)| TcpEnd::at(theirs, ours).is_ok_and(|it| !it.is_open()))
+}

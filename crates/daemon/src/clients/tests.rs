@@ -124,6 +124,20 @@ fn a_brief_turn_changes_no_requests_date() {
     }
 }
 
+/// Q209. Only the look after a turn's reads shows that the client has come and gone.
+#[test]
+fn a_last_request_is_not_dated_by_the_one_before_it() {
+    let (mut scene, mut socket) = Scene::new();
+    let before_idle_turn = scene.origin.elapsed();
+    scene.turn();
+    let sent = scene.origin.elapsed();
+    socket.write_all(&[request(WRITE, b"sale"), request(DISC, &[])].concat()).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    scene.look();
+    assert!(!scene.has_gone());
+    assert!(matches!(scene.turn()[..], [date] if (before_idle_turn..=sent).contains(&date)));
+}
+
 #[test]
 fn a_client_that_reads_wakes_the_node_only_if_its_socket_was_full() {
     let (mut scene, mut socket) = Scene::new();

@@ -220,8 +220,17 @@ impl Writes {
         })
     }
 
+    /// See [`crate::Node::driver_holds_back`].
+    pub(crate) fn driver_holds_back(&mut self, sent_after: Option<Duration>) {
+        self.dating.unseen.hold_back(sent_after);
+    }
+
     pub(crate) fn link_read(&mut self, now: Duration, by: Duration) {
         self.dating.unseen.link_read(now, by);
+        let Writes { dating, queue, parked, forwarded, applied, .. } = self;
+        let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
+        let writes = unapplied.chain(applied.iter().filter_map(|it| it.write.as_ref()));
+        dating.unseen.keep_for(now, writes.filter_map(|it| Some(it.caller()?.sent_after)));
         self.dating.clocks.link_read(by);
         let new = self.queue.iter_mut().rev().take_while(|it| it.vetting.arrived_by.is_none());
         new.for_each(|write| write.vetting.arrived_by = Some(by));

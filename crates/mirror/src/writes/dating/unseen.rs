@@ -20,6 +20,8 @@ use crate::origin::Caller;
 
 /// A write that is older than all of these waits, whatever its blocks.
 const RECENT_WRITES: usize = 4096;
+/// As many are kept for the sake of a write that has yet to be judged. That is 17 s of a depot's peak.
+const MOST_WRITES: usize = 1 << 18;
 
 #[derive(Default)]
 pub(super) struct Unseen {
@@ -30,6 +32,11 @@ pub(super) struct Unseen {
     recent_blocks: VecDeque<Range<u32>>,
     /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
+    /// How early a write may have been sent that the driver holds back, and when it last held any.
+    held_back_from: Option<Duration>,
+    held_back_at: Duration,
+    /// The same of all such writes, until they are finished.
+    needed_from: Option<Duration>,
     /// All that the peer has sent was read by then, which may be long after the turn's time.
     link_read_by: Duration,
     /// Any block may be this new, although `recent` has no write to it.
@@ -158,14 +165,42 @@ impl Unseen {
     }
 
     fn remember(&mut self, begun_by: Duration, writer: Writer, blocks: Range<u32>) {
-        if self.recent.len() == RECENT_WRITES {
-            let oldest = self.recent.pop_front().expect("it is full");
-            self.recent_blocks.pop_front();
-            self.forgotten = (self.forgotten.0 + 1, oldest.all_begun_by);
-        }
+        self.forget_down_to(RECENT_WRITES - 1);
         let all_begun_by = self.and_all_before(begun_by);
         self.recent.push_back(Placed { begun_by, all_begun_by, writer });
         self.recent_blocks.push_back(blocks);
+    }
+
+    fn forget_down_to(&mut self, count: usize) {
+        while self.recent.len() > count {
+            let oldest = self.recent[0].all_begun_by;
+            if self.recent.len() < MOST_WRITES && self.needed_from.is_some_and(|it| it <= oldest) {
+                return;
+            }
+            self.recent.pop_front();
+            self.recent_blocks.pop_front();
+            self.forgotten = (self.forgotten.0 + 1, oldest);
+        }
+    }
+
+    pub(super) fn hold_back(&mut self, sent_after: Option<Duration>) {
+        self.held_back_from = sent_after;
+    }
+
+    /// Before each turn's writes. `unfinished` gives the dates of those that the node has.
+    pub(super) fn keep_for(&mut self, now: Duration, unfinished: impl Iterator<Item = Duration>) {
+        if self.held_back_from.is_some() {
+            self.held_back_at = now;
+        } else if self.needed_from.is_none() {
+            return;
+        }
+        let held_back = unfinished.filter(|&sent_after| sent_after <= self.held_back_at);
+        self.needed_from = held_back.chain(self.held_back_from).min();
+        self.forget_down_to(RECENT_WRITES);
+        if self.needed_from.is_none() {
+            self.recent.shrink_to(RECENT_WRITES);
+            self.recent_blocks.shrink_to(RECENT_WRITES);
+        }
     }
 
     /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
@@ -301,6 +336,23 @@ mod tests {
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Leaders);
         unseen.lost_track(at(200));
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Any);
+    }
+
+    /// Q8.
+    #[test]
+    fn a_write_that_the_driver_held_back_has_only_the_rivals_of_its_own_blocks() {
+        let (mut unseen, new) = (Unseen::default(), Vetting::default());
+        unseen.hold_back(Some(CALLER.sent_after));
+        unseen.keep_for(at(200), [].into_iter());
+        (0..50_000).for_each(|block| unseen.placed(at(200), Some(2), block..block + 1, &new));
+        unseen.parts(CALLER.client);
+        unseen.hold_back(None);
+        unseen.keep_for(at(300), [CALLER.sent_after].into_iter());
+        unseen.placed(at(300), Some(2), 9..10, &new);
+        assert_eq!(unseen.rivals(CALLER, &(60_000..60_256), &mut { new }), Rivals::None);
+        assert_eq!(unseen.rivals(CALLER, &(0..1), &mut { new }), Rivals::Any);
+        unseen.keep_for(at(200), [].into_iter());
+        assert_eq!(unseen.recent.len(), RECENT_WRITES);
     }
 
     #[test]
