@@ -301,3 +301,54 @@ fn a_name_means_the_same_to_mount_as_to_release() {
         "snapshot b",
     );
 }
+
+/// Q211.
+#[test]
+fn mounts_lock_no_operator_out() {
+    use twinvol_admin::control::client::Connection;
+    let pair = small().start();
+    let directory = twinvol_host::directory::Directory::new(&pair.a.settings.dir);
+    pair.a.run("snapshot", &["mon"]).ok();
+    let id = pair.a.status()["snapshots"][0]["id"].as_str().unwrap().parse().unwrap();
+    let query = twinvol_admin::control::Query::Open(twinvol_mirror::Subject::Copy(id));
+    let mut open =
+        Vec::from_iter((0..128).map(|_| Connection::require(&directory).unwrap()).map(|mut it| {
+            it.ask(&query).unwrap();
+            it
+        }));
+    let refusal = Connection::require(&directory).unwrap().ask(&query).map(drop).unwrap_err();
+    assert_mentions(&refusal.to_string(), "open already");
+    assert_healthy(&pair);
+    open.pop();
+    twinvol_rig::wait_until("its place is free", || {
+        Connection::require(&directory).unwrap().ask(&query).is_ok()
+    });
+}
+
+/// Q210.
+#[test]
+fn deleted_files_are_kept_while_they_have_the_only_instance_of_a_snapshot() {
+    let disk = Mount::small(128 * MIB);
+    let pair = with_data_in(small(), Side::B, &disk.join("data"));
+    let (mut record, mut nights) = (Record::written(&pair.a, 0..4000), Vec::new());
+    while pair.b.count("snapshots_given_up_total") == 0 {
+        pair.a.run("snapshot", &[&nights.len().to_string()]).ok();
+        nights.push(record.clone());
+        record.write(&pair.a, 0..4000);
+    }
+    pair.wait_for("connected");
+    let is_lone = |status: &Value| status["snapshots"][0]["on_one_disk"] == true;
+    pair.a.wait_until("only a has the first", twinvol_rig::PATIENCE, is_lone);
+    std::fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    twinvol_rig::wait_until("it has decided", || {
+        pair.a.log().contains("that only this node has") || pair.a.log().contains("letting go")
+    });
+    assert_holds_at("inspect_uri", &pair.a, "0", &nights[0]);
+    let status = pair.a.status();
+    for lone in
+        status["snapshots"].as_array().unwrap().iter().filter(|it| it["on_one_disk"] == true)
+    {
+        pair.a.run("release", &[lone["name"].as_str().unwrap(), "--yes"]).ok();
+    }
+    pair.a.wait_for("failed");
+}

@@ -4,7 +4,6 @@
 
 use std::io::ErrorKind;
 use std::mem::MaybeUninit;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, bail, ensure};
 use rustix::net::RecvFlags;
@@ -16,21 +15,20 @@ use twinvol_admin::report::{Progress, Report};
 use twinvol_host::units::{self, block_bytes};
 use twinvol_mirror::Access;
 
+use super::places::Places;
 use crate::{Handle, News};
 
 /// Well under the control socket's limit, so that readers can never lock an operator out.
 const MAX_READERS: usize = 16;
-static READERS: AtomicUsize = AtomicUsize::new(0);
+static READERS: Places = Places::new(MAX_READERS);
 
 pub(super) fn send(handle: &Handle, only_now: bool, socket: &Socket) -> Result<()> {
     if only_now {
         return send_changes(socket, units::unix_millis(), None, &handle.report()?);
     }
-    let has_room = READERS.fetch_add(1, Ordering::Relaxed) < MAX_READERS;
-    let outcome = if has_room { follow(handle, socket) } else { Ok(()) };
-    READERS.fetch_sub(1, Ordering::Relaxed);
-    ensure!(has_room, "{MAX_READERS} others are reading events already; stop one of them");
-    outcome
+    let place = READERS.take();
+    ensure!(place.is_some(), "{MAX_READERS} others are reading events already; stop one of them");
+    follow(handle, socket)
 }
 
 fn follow(handle: &Handle, mut socket: &Socket) -> Result<()> {

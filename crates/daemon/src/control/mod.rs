@@ -7,6 +7,7 @@ mod events;
 mod export;
 mod import;
 mod open;
+mod places;
 pub(crate) mod server;
 mod service;
 pub(crate) mod settings;

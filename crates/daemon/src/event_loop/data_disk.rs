@@ -52,6 +52,11 @@ pub(super) struct DataDisk {
     ops: Vec<(OpId, Op)>,
 }
 
+/// A pair is level although the peer has given such a snapshot up.
+fn has_lone_snapshot(node: &Node) -> bool {
+    node.snapshots().iter().any(|it| it.complete && it.on_one_disk)
+}
+
 fn has_problem(node: &Node, problem: Problem) -> bool {
     node.problems().iter().any(|(kind, _)| *kind == problem)
 }
@@ -146,7 +151,8 @@ impl DataDisk {
 
     /// Returns whether the answer is still to come.
     fn ask_for_leave(&mut self, node: &mut Node, is_news: bool) -> bool {
-        let leave = node.ask_to_give_up_disk();
+        let leave =
+            if has_lone_snapshot(node) { Leave::Refused } else { node.ask_to_give_up_disk() };
         if leave == Leave::Granted || (is_news && has_problem(node, Problem::DiskHung)) {
             log!("the store's files are no longer in the data directory; letting go of them");
             self.give_up("its files are no longer in the data directory");
@@ -213,6 +219,7 @@ impl DataDisk {
         (has_lone_writes && !status.serving_through_peer)
             || node.copies().iter().any(|it| it.on_one_disk)
             || node.doubt_copies().iter().any(|it| it.on_one_disk)
+            || has_lone_snapshot(node)
     }
 
     pub(super) fn attach(
