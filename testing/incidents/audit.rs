@@ -42,6 +42,23 @@ pub(crate) fn assert_one(audit: &Value, event: &str, facts: Value) -> Value {
     found.remove(0)
 }
 
+pub(crate) fn entries(node: &Node, event: &str) -> Vec<Value> {
+    all(&node.run("audit", &["--json"]).json(), event)
+}
+
+/// As root could, with the hash that the manual describes.
+pub(crate) fn append_entry(node: &Node, facts: &Value) {
+    let log = fs::read_to_string(log_file(node)).unwrap();
+    let last: Value = serde_json::from_str(log.lines().last().unwrap()).unwrap();
+    let mut entry = facts.clone();
+    entry["number"] = (last["number"].as_u64().unwrap() + 1).into();
+    ["volume", "node", "time"].iter().for_each(|&it| entry[it] = last[it].clone());
+    let (entry, previous) = (entry.to_string(), last["hash"].as_str().unwrap());
+    let body = entry.strip_suffix('}').unwrap();
+    let hash = tool("sh", &["-c", "printf %s \"$0$1\" | sha256sum", previous, body]);
+    fs::write(log_file(node), format!("{log}{body},\"hash\":\"{}\"}}\n", &hash[..64])).unwrap();
+}
+
 /// `a` writes 100 blocks and `b` 30, of which 10 overlap.
 fn diverge(pair: &Pair) {
     pair.separate();
@@ -599,6 +616,27 @@ fn the_last_entry_cannot_be_cut_off_unseen_after_a_clean_stop() {
     assert_mentions(last, "stop");
     fs::write(log_file(&pair.a), format!("{kept}\n")).unwrap();
     assert_eq!(pair.a.run("audit", &["--quiet"]).code, Some(1));
+}
+
+/// Q62.
+#[test]
+fn entries_cannot_be_added_unseen_after_a_clean_stop() {
+    let pair = depot().start();
+    // A stop on a busy disk may end before the log has its last entry, and then notes no length.
+    wait_until("a stop has noted the log's length", || {
+        pair.a.stop();
+        let note = fs::read(pair.a.settings.dir.join("audit.end"));
+        note.is_ok_and(|it| !it.is_empty()) || (pair.a.start(), false).1
+    });
+    pair.a.run("audit", &[]).ok();
+    let counts = json!({ "event": "start", "changed_blocks": 0, "in_flight_blocks": 0, "missing_blocks": 0 });
+    for facts in [counts, json!({ "event": "accept", "asker": null }), json!({ "event": "stop" })] {
+        append_entry(&pair.a, &facts);
+    }
+    let faults = || pair.a.run("audit", &["--quiet"]).stdout;
+    assert!(faults().contains("entries were added") && !faults().contains("does not follow"));
+    pair.a.start();
+    wait_until("the log records it", || faults().contains("records that the log was found"));
 }
 
 /// Open: K55.

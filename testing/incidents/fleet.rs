@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
-use twinvol_rig::{Node, Output, PATIENCE, Pair, Process, Side, run, tied_command, unused_address};
+use twinvol_rig::{
+    Node, Output, PATIENCE, Pair, Process, Side, run, tied_command, unused_address, wait_until,
+};
 
 use crate::support::*;
 
@@ -608,4 +610,90 @@ fn retired_keys_stay_refused_in_joined_lines_and_in_a_file_that_windows_has_save
         assert_eq!([0, 0], [0; 2].map(|_| fleet.json(&["status"]).0));
         assert!(fs::read(&keys).unwrap() == encode(&format!("\u{feff}# keys\n{a} {rotated}")));
     }
+}
+
+/// Q64.
+#[test]
+fn a_resolve_that_waits_is_withdrawn_with_its_operators_right() {
+    for winner in ["a", "b"] {
+        let fleet = Fleet::new();
+        let pair = fleet.enlist("york", depot());
+        diverge_without_replicas(&pair, 0..4000, 4000..8000);
+        // A `resolve` is refused while the resync is paused, so it only crawls.
+        pair.limit_resync(&["--limit", "64KiB"]);
+        std::thread::scope(|scope| {
+            let words = ["resolve", "--all", "--winner", winner, "--yes"];
+            let (fleet, words) = (&fleet, words);
+            let waiting = scope.spawn(move || fleet.json(&words));
+            wait_until("it is asked", || {
+                pair.nodes().iter().any(|it| it.log().contains("asks to res"))
+            });
+            pair.nodes().iter().for_each(|node| drop(operator(node, "revoke", &["kim"]).ok()));
+            pair.limit_resync(&["--limit", "1GiB"]);
+            let (_, steps) = waiting.join().unwrap();
+            assert_eq!(outcomes(&steps), "york failed");
+            assert_mentions(&steps.to_string(), "revoked");
+        });
+        pair.wait_for_replicas();
+        assert_eq!(pair.nodes().map(Node::state), ["diverged"; 2]);
+    }
+}
+
+/// Q66.
+#[test]
+fn a_setting_from_afar_leaves_roots_edits_for_the_next_start() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    pair.a.configure("access = 'shared'");
+    let (_, steps) = fleet.json(&["set", "--all", "scrub_per_second=4MiB", "--yes"]);
+    assert_eq!(outcomes(&steps), "york done, york done");
+    let changes = || {
+        let name =
+            |it: &Value| format!("{} by {}", it["key"], it["asker"]["name"]).replace('"', "");
+        Vec::from_iter(crate::audit::entries(&pair.a, "setting").iter().map(name))
+    };
+    assert_eq!(changes().last().unwrap(), "scrub_per_second by kim");
+    assert!(
+        !changes().concat().contains("access") && pair.a.status()["access_setting"] != "shared"
+    );
+    pair.a.stop();
+    pair.a.start();
+    wait_until("the edit is logged", || changes().last().unwrap() == "access by null");
+}
+
+/// Q67.
+#[test]
+fn a_release_is_done_only_if_both_nodes_have_done_it() {
+    let fleet = Fleet::new();
+    let pair =
+        fleet.enlist("york", depot().cuttable().config("patience = '0s'\nlink_timeout = '3s'"));
+    let mut level = Record::written(&pair.a, 0..100);
+    (7..9).for_each(|it| drop(crate::rollbacks::crash_in_mid_write(&pair, &mut level, it)));
+    let release = |copy: &Value| {
+        let words = ["release", "york", "--copy", copy_id(copy), "--yes", "--json"];
+        outcomes(&serde_json::from_str(&fleet.run_beside(&pair.a, &words).stdout).unwrap())
+    };
+    // Both nodes answer, but have no link.
+    let key = pair.b.run("key", &[]).ok();
+    pair.a.run("untrust", &[key.trim()]).ok();
+    pair.wait_for("separated");
+    assert_eq!(release(&pair.a.copies()[0]), "york done");
+    assert_eq!(pair.nodes().map(|node| node.copies().len()), [1, 1]);
+    pair.b.stop();
+    assert_eq!(release(&pair.a.copies()[0]), "york unknown");
+}
+
+/// Q67.
+#[test]
+fn a_replica_that_is_named_for_release_is_not_called_unchanged() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    diverge_by_turns(&pair, 0..10, 5..20);
+    pair.wait_for_replicas();
+    pair.b.stop();
+    pair.a.wait_for("separated");
+    let replica = copy_id(&copy_of(&pair.a, "b")).to_owned();
+    let (_, steps) = fleet.json(&["release", "york", "--copy", &replica, "--yes"]);
+    assert_eq!(outcomes(&steps), "york failed");
+    assert_mentions(&steps.to_string(), "is a replica");
 }

@@ -2,10 +2,11 @@
 
 use std::fs;
 
-use serde_json::Value;
-use twinvol_rig::{Pair, Side, run, tied_command, wait_until};
+use serde_json::{Value, json};
+use twinvol_rig::{Builder, Node, Pair, Side, run, tied_command, wait_until};
 
-use crate::audit::{settled, sudo};
+use crate::audit::{append_entry, entries, settled, sudo};
+use crate::rollbacks::crash_in_mid_write;
 use crate::support::*;
 
 struct Office {
@@ -22,7 +23,11 @@ impl Office {
     }
 
     fn enlist(&self, name: &str) -> Pair {
-        let pair = self.fleet.enlist(name, depot());
+        self.enlist_as(name, depot())
+    }
+
+    fn enlist_as(&self, name: &str, builder: Builder) -> Pair {
+        let pair = self.fleet.enlist(name, builder);
         for dir in pair.nodes().map(|node| text(&node.settings.dir)) {
             let add = ["operator", "add", dir, "auditor", &self.key, "--read-only"];
             run(tied_command(BINARY).args(add)).ok();
@@ -38,6 +43,24 @@ impl Office {
         assert_eq!(code, i32::from(!open(&audit).is_empty()), "{audit}");
         audit
     }
+
+    /// For a pair that can be cut.
+    #[track_caller]
+    fn audit_beside(&self, node: &Node) -> Value {
+        let archive = self.fleet.file("archive");
+        let words = ["audit", "--all", "--json", "--timeout", "30s", "--archive", text(&archive)];
+        let output = self.fleet.run_beside(node, &words);
+        let audit = serde_json::from_str(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        assert_eq!(output.succeeded(), open(&audit).is_empty(), "{audit}");
+        audit
+    }
+}
+
+#[track_caller]
+fn wait_for_both_logs(pair: &Pair, event: &str) {
+    wait_until(&format!("both logs have `{event}`"), || {
+        pair.nodes().iter().all(|node| !entries(node, event).is_empty())
+    });
 }
 
 fn cases(audit: &Value) -> Vec<String> {
@@ -113,6 +136,7 @@ fn a_cut_log_an_unsettled_copy_and_a_restored_server_are_named_until_each_is_dea
     sudo(&leeds.a, "carol", "accept", &[]);
     york.b.run("settle", &[&copy, "--evidence", "/dev/null"]).ok();
     assert_healthy(&leeds);
+    wait_for_both_logs(&leeds, "accept_loss");
     wait_until("both list it as settled", || !york.a.copies()[0]["settled"].is_null());
     let last = office.audit(&["--all"]);
     assert_eq!(open(&last), [""; 0]);
@@ -152,6 +176,7 @@ fn a_loss_is_open_until_it_is_accepted() {
     assert_eq!(cases(&office.audit(&["--all"])), ["york loss open"]);
     sudo(&york.b, "alice", "accept", &[]);
     assert_healthy(&york);
+    wait_for_both_logs(&york, "accept_loss");
     let audit = office.audit(&["--all"]);
     assert_eq!(cases(&audit), ["york loss closed"]);
     assert_mentions(audit["cases"][0]["settled_by"].as_str().unwrap(), "alice");
@@ -213,5 +238,146 @@ fn a_new_server_is_a_possible_loss_until_that_is_accepted() {
     assert!(has("york possible_loss open") && !has("york possible_loss closed"));
     sudo(&york.b, "alice", "accept", &[]);
     assert_healthy(&york);
+    wait_for_both_logs(&york, "accept_possible_loss");
     assert!(has("york possible_loss closed") && !has("york possible_loss open"));
+}
+
+/// Q4 and Q61.
+#[test]
+fn a_copy_that_may_hold_a_sale_is_open_until_it_is_released_by_name_and_is_never_forgotten() {
+    let office = Office::new();
+    let config = "patience = '0s'\nlink_timeout = '3s'";
+    let york = office.enlist_as("york", depot().cuttable().config(config));
+    crash_in_mid_write(&york, &mut Record::written(&york.a, 0..100), 7);
+    let [copy] = &york.a.copies()[..] else { panic!("there is one copy") };
+    assert!(copy["in_flight"] == true && copy["may_hold_sales"] == true, "{copy}");
+    assert!(!york.a.run("copies", &[]).ok().contains("unsettled"));
+    office.fleet.run_beside(&york.a, &["release", "--all", "--in-flight", "--yes"]).ok();
+    assert_eq!(cases(&office.audit_beside(&york.a)), ["york copy open"]);
+
+    sudo(&york.b, "bob", "release", &[copy_id(copy)]);
+    wait_for_both_logs(&york, "release");
+    for _with_the_archive_and_without in 0..2 {
+        let audit = office.audit_beside(&york.a);
+        assert_eq!(cases(&audit), ["york copy closed"]);
+        assert_mentions(audit["cases"][0]["settled_by"].as_str().unwrap(), "bob");
+        fs::remove_dir_all(office.fleet.file("archive")).unwrap();
+    }
+}
+
+/// Q62.
+#[test]
+fn no_entry_that_is_added_to_one_log_closes_a_case() {
+    let asker = json!({ "name": "kim", "node": "a", "proof": "key", "claim": null });
+    let evidence = json!({ "name": "case.json", "sha256": "0", "bytes": 1 });
+    let forgeries = [
+        json!({ "event": "settle", "asker": asker, "evidence": evidence }),
+        json!({ "event": "promote", "asker": asker, "force": false }),
+        json!({ "event": "doubt_copy", "copy_blocks": 1 }),
+    ];
+    for mut forgery in forgeries {
+        let office = Office::new();
+        let york = office.enlist("york");
+        let copy = split_and_resolve(&york);
+        let field = if forgery["event"] == "promote" { "promoted" } else { "copy" };
+        forgery[field] = copy.as_str().into();
+        // After a crash, the node itself cannot tell where its log ended.
+        settled(&york.a);
+        york.a.kill();
+        append_entry(&york.a, &forgery);
+        york.a.start();
+        york.wait_for("connected");
+        sudo(&york.b, "bob", "release", &[&copy]);
+        wait_for_both_logs(&york, "release");
+        let audit = office.audit(&["--all"]);
+        assert!(cases(&audit).contains(&"york divergence unexplained".into()), "{audit:#}");
+    }
+}
+
+/// Q60.
+#[test]
+fn a_sale_that_neither_disk_can_read_is_in_both_logs_once_and_stays_a_case() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    let mut record = Record::written(&york.a, 0..10);
+    york.nodes().iter().for_each(|node| rot(node, &record, 5));
+    assert!(york.a.client().read(5 * 4096, 4096).is_err());
+    wait_for_both_logs(&york, "lost");
+    assert!(open(&office.audit(&["--all"])).contains(&"york unreadable open".into()));
+    york.a.stop();
+    york.a.start();
+    york.wait_for("connected");
+    assert!(york.a.client().read(5 * 4096, 4096).is_err());
+    assert_eq!(york.nodes().map(|node| entries(node, "lost").len()), [1, 1]);
+
+    record.write(&york.a, [5]);
+    assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+    office.audit(&["--all", "--accept", "ticket 7", "--yes"]);
+    assert_eq!(open(&office.audit(&["--all"])), [""; 0]);
+
+    // As many holes as before are news all the same.
+    york.nodes().iter().for_each(|node| rot(node, &record, 6));
+    assert!(york.b.client().read(6 * 4096, 4096).is_err());
+    wait_until("both log it", || york.nodes().map(|it| entries(it, "lost").len()) == [2, 2]);
+}
+
+/// Q60.
+#[test]
+fn a_copy_with_an_unreadable_sale_is_a_case_although_it_was_settled() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.a.stop();
+    let on_b = Record::written(&york.b, 0..10);
+    rot(&york.b, &on_b, 5);
+    york.b.stop();
+    york.a.start();
+    Record::written(&york.a, 20..30);
+    york.b.start();
+    york.wait_for("diverged");
+    resolve(&york.a, "a", &[]).ok();
+    york.wait_for("connected");
+    let copy = copy_id(&york.a.copies()[0]).to_owned();
+    york.a.run("settle", &[&copy, "--evidence", "/dev/null"]).ok();
+    sudo(&york.a, "alice", "release", &[&copy]);
+    wait_for_both_logs(&york, "lost");
+    assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+}
+
+#[test]
+fn the_archive_remembers_an_open_case_that_no_log_has() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.b.stop();
+    let mut record = Record::written(&york.a, 0..10);
+    rot(&york.a, &record, 5);
+    assert!(york.a.client().read(5 * 4096, 4096).is_err());
+    assert!(open(&office.audit(&["--all"])).contains(&"york unreadable open".into()));
+    record.write(&york.a, [5]);
+    york.b.start();
+    york.wait_for("connected");
+    assert_eq!(cases(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+}
+
+/// Q63.
+#[test]
+fn a_loss_that_is_accepted_in_a_cut_and_found_at_its_end_is_in_both_logs() {
+    let office = Office::new();
+    let york = office.enlist("york");
+    york.limit_resync(PAUSE);
+    york.b.stop();
+    Record::written(&york.a, 0..100);
+    york.b.start();
+    york.wait_for("resyncing");
+    york.a.stop();
+    york.b.wait_for("separated");
+    sudo(&york.b, "alice", "accept", &[]);
+    york.a.start();
+    york.limit_resync(RESUME);
+    york.wait_for("connected");
+    wait_for_both_logs(&york, "found");
+    for event in ["loss", "accept_loss", "found"] {
+        assert_eq!(york.nodes().map(|node| entries(node, event).len()), [1, 1], "{event}");
+    }
+    let audit = office.audit(&["--all"]);
+    assert!(open(&audit).is_empty() && cases(&audit).contains(&"york loss closed".into()));
 }

@@ -201,3 +201,18 @@ fn the_metrics_come_in_the_format_that_the_scraper_likes_best() {
     fs::write(&page, get("Accept: text/plain").split_once("\r\n\r\n").unwrap().1).unwrap();
     tool("sh", &["-c", "$0 check metrics <$1", &program("promtool"), text(&page)]);
 }
+
+/// Q67.
+#[test]
+fn a_pair_with_anothers_addresses_does_not_get_its_metrics() {
+    let (fleet, address) = (Fleet::new(), unused_address());
+    let york = fleet.enlist("york", depot());
+    let (_, key) = fleet.keygen("other.key");
+    fleet.append(&format!("hull {} {key}", fleet.address("york")));
+    let mut serve = fleet.command(BINARY);
+    serve.args(["fleet", "serve", "--http", &address]).stderr(Stdio::null());
+    let _site = Process::spawn(serve);
+    let source = json!({ "url": format!("http://{address}/targets"), "refresh_interval": "1s" });
+    let prometheus = Prometheus::with(&york, "http_sd_configs", source);
+    prometheus.wait_for(r#"sum(up{pair="york"}) == 2 and sum(up{pair="hull"}) == 0"#);
+}

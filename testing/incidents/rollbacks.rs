@@ -69,6 +69,7 @@ fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
     pair.assert_level(&before);
     let copy = copy_of(&pair.b, "b");
     after.part(7..8).assert_in(&mut open_copy(&pair.b, &copy), "the copy");
+    assert_eq!(copy["may_hold_sales"], true);
     assert_mentions(&pair.b.run("audit", &[]).ok(), copy_id(&copy));
 }
 
@@ -86,7 +87,7 @@ fn the_memo_finds_out_a_rollback_of_the_data_alone() {
 
 /// `a` dies with a write to `block` on its disk that `b` never gets, and `b` writes alone.
 /// Returns the write that was in flight.
-fn crash_in_mid_write(pair: &Pair, level: &mut Record, block: u64) -> Record {
+pub(crate) fn crash_in_mid_write(pair: &Pair, level: &mut Record, block: u64) -> Record {
     let_lead(pair, Side::A, level, block);
     let mut client = pair.a.client();
     wait_for_rest(&pair.a);
@@ -177,11 +178,11 @@ fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_a
     export("stopped");
 }
 
-/// T106.
+/// Q4.
 #[test]
-fn with_a_trailing_memo_a_copy_from_a_blackout_is_unsettled_and_no_bulk_release_takes_it() {
+fn a_copy_from_a_blackout_may_hold_sales_and_no_bulk_release_takes_it() {
     let fleet = Fleet::new();
-    let config = "patience = '0s'\nlink_timeout = '3s'\ntrailing_memo = true";
+    let config = "patience = '0s'\nlink_timeout = '3s'";
     let pair = fleet.enlist("york", depot().cuttable().config(config));
     let mut level = Record::written(&pair.a, 0..100);
     let_lead(&pair, Side::A, &mut level, 7);
@@ -201,11 +202,11 @@ fn with_a_trailing_memo_a_copy_from_a_blackout_is_unsettled_and_no_bulk_release_
     assert_healthy(&pair);
 
     let release = || fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]);
-    assert_mentions(&release().stdout, "is unsettled");
+    assert_mentions(&release().stdout, "may hold a sale");
     for node in pair.nodes() {
         let [copy] = &node.copies()[..] else { panic!("there is one copy") };
         assert!(copy["in_flight"] == true && copy["may_hold_sales"] == true, "{copy}");
-        assert_mentions(&node.run("copies", &[]).ok(), "unsettled");
+        assert_mentions(&node.run("copies", &[]).ok(), "may hold a sale");
     }
     let (id, evidence) = (pair.a.copies()[0]["id"].clone(), pair.scratch().join("looked.txt"));
     std::fs::write(&evidence, "no sale").unwrap();
@@ -229,12 +230,14 @@ fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unle
     assert_healthy(&pair);
 
     fleet.run_beside(&pair.a, &["release", "--all", "--yes"]).ok();
+    fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]).ok();
     for node in pair.nodes() {
         let [copy] = &node.copies()[..] else { panic!("there is one copy") };
         assert!(copy["complete"] == true && copy["on_one_disk"] == false, "{copy}");
         in_flight.assert_in(&mut open_copy(node, copy), "the copy");
     }
-    fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]).ok();
+    let id = copy_id(&pair.a.copies()[0]).to_owned();
+    fleet.run_beside(&pair.a, &["release", "--all", "--copy", &id, "--yes"]).ok();
     assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
 }
 

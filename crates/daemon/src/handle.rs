@@ -29,6 +29,7 @@ use super::notices;
 use super::observers::{MAX_UNREAD, News};
 use super::opener::{NewDisk, Opener};
 use super::ports::Ports;
+use crate::control::warrant::Warrant;
 use crate::service::ServiceCall;
 
 /// How often a waiting decision looks whether its caller is still there.
@@ -67,6 +68,8 @@ pub(super) enum Call {
     Stranded(Sender<twinvol_mirror::Stranded>),
     Attach(Box<NewDisk>, Sender<Result<()>>),
     Service(ServiceCall),
+    /// An order, or a request to the service, that counts only while the warrant holds.
+    Warranted(Warrant, Box<Call>),
 }
 
 /// Each caller waits for its answers, and callers are few, so the queue needs no bound.
@@ -87,6 +90,8 @@ pub struct Handle {
     pub(super) meter: Arc<Mutex<Meter>>,
     /// In memory, so that no report waits for the directory's disk.
     pub(super) backups: Arc<Mutex<Option<BackupReport>>>,
+    /// That of the remote operator in whose name this handle gives orders.
+    pub(crate) warrant: Option<Warrant>,
 }
 
 /// An answer that is on its way.
@@ -243,7 +248,14 @@ impl Handle {
 
     fn place(&self, command: Command, asker: &Asker) -> Pending<Result<Answer, Refusal>> {
         log!("{asker} asks to {}", notices::wish(&command));
-        self.call(|answer| Call::Command(command, Some(asker.clone()), answer))
+        self.call(|answer| self.warranted(Call::Command(command, Some(asker.clone()), answer)))
+    }
+
+    pub(crate) fn warranted(&self, order: Call) -> Call {
+        match &self.warrant {
+            Some(warrant) => Call::Warranted(warrant.clone(), order.into()),
+            None => order,
+        }
     }
 
     /// For commands that only look. A decision needs an asker for the audit log: see [`Self::order`].

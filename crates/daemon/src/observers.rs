@@ -14,7 +14,7 @@ use twinvol_host::system::apart::Apart;
 use twinvol_host::system::on_call::OnCall;
 use twinvol_host::system::queue::Producer;
 use twinvol_host::units;
-use twinvol_mirror::{Deed, Node, State};
+use twinvol_mirror::{Deed, Node, State, Witness};
 
 /// A reader that falls this far behind is dropped, and told so.
 pub(super) const MAX_UNREAD: usize = 256;
@@ -175,6 +175,12 @@ impl Observers {
     /// The log has all that it is going to take.
     pub(super) fn log_is_idle(&self) -> bool {
         self.unsynced == 0 || self.audit_error.is_some()
+    }
+
+    /// Its length, unless its thread may still write.
+    pub(super) fn logs_end(&self, node: &Node) -> Option<u64> {
+        let Witness { anchor, deeds } = node.witness();
+        (deeds.is_empty() && self.unsynced == 0 && self.rewinds == 0).then_some(anchor.bytes)
     }
 
     pub(super) fn has_readers(&self) -> bool {

@@ -12,6 +12,8 @@ use twinvol_mirror::{Asker, Node, State};
 use twinvol_service::runner::{Brief, Report};
 use twinvol_service::{Answers, Ask, Record, Refusal, Service, Status};
 
+use crate::control::warrant::Warrant;
+
 /// A note counts its node's lone writes. So two diverged nodes that both take some would answer each other in every turn.
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(20);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
@@ -40,6 +42,8 @@ pub(crate) struct ServiceDriver {
     news: Option<u64>,
     next_answer: Duration,
     operator: Option<Sender<Result<()>>>,
+    /// That operator's, if it is a remote one.
+    warrant: Option<Warrant>,
     runners: Vec<Sender<Brief>>,
     saves: OnCall<Save>,
 }
@@ -68,6 +72,7 @@ impl ServiceDriver {
             news: None,
             next_answer: now,
             operator: None,
+            warrant: None,
             runners: Vec::new(),
             saves,
         }
@@ -85,13 +90,33 @@ impl ServiceDriver {
                 self.service.hear_runner(now, report.map(|it| *it));
                 self.runners.push(answer);
             }
-            ServiceCall::Ask(ask, asker, answer) => match self.service.ask(ask, *asker) {
-                Ok(()) => {
-                    let earlier = self.operator.replace(answer);
-                    earlier.map(|it| it.send(Err(Refusal::Replaced.into())));
-                }
-                Err(refusal) => drop(answer.send(Err(refusal.into()))),
-            },
+            ServiceCall::Ask(ask, asker, answer) => self.ask(now, ask, *asker, answer, None),
+        }
+    }
+
+    pub(crate) fn ask(
+        &mut self,
+        now: Duration,
+        ask: Ask,
+        asker: Asker,
+        answer: Sender<Result<()>>,
+        warrant: Option<Warrant>,
+    ) {
+        self.due = now;
+        match self.service.ask(ask, asker) {
+            Ok(()) => {
+                self.warrant = warrant;
+                let earlier = self.operator.replace(answer);
+                earlier.map(|it| it.send(Err(Refusal::Replaced.into())));
+            }
+            Err(refusal) => drop(answer.send(Err(refusal.into()))),
+        }
+    }
+
+    pub(crate) fn withdraw_unwarranted(&mut self, now: Duration) {
+        if let Some(Err(error)) = self.warrant.as_ref().map(Warrant::check) {
+            (self.warrant, self.due) = (None, now);
+            self.service.withdraw_move(&error.to_string());
         }
     }
 

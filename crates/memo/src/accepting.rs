@@ -167,7 +167,7 @@ impl dyn Keeper {
         let revision = self.keeping().loss_revision;
         accepted.retain(|it| {
             let is_known = self.memo().accepted.iter().any(|known| known.ids().eq(it.ids()));
-            !is_known && !it.ids().all(|id| self.is_accounted_for(id)) && self.lacks(it)
+            !is_known && !it.ids().all(|id| self.is_accounted_for(id))
         });
         for WriteOff { id, turns, .. } in write_offs {
             if turns > self.memo().turns(id) {
@@ -184,7 +184,13 @@ impl dyn Keeper {
         accepted.retain(|it| self.is_given_up(it));
         for loss in accepted {
             self.report(Report::LostEarlier(loss.clone()));
-            self.follow_peers_accept(loss);
+            if self.lacks(&loss) {
+                self.follow_peers_accept(loss);
+            } else {
+                // The peer is about to find these writes on this disk.
+                self.report(Report::AcceptedOnPeer(loss.clone()));
+                self.report(Report::Found(loss));
+            }
         }
         for it in open {
             // Both nodes have found these writes gone, and only the peer knows that it was down.

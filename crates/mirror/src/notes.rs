@@ -67,6 +67,8 @@ pub(super) const COVERS: NoteKey = NoteKey(0, 152);
 pub(super) const EARLY: NoteKey = NoteKey(0, 171);
 /// See `leases.rs`.
 pub(super) const LEASE: NoteKey = NoteKey(0, 190);
+/// See `unreadable.rs`.
+pub(super) const LOGGED_HOLES: NoteKey = NoteKey(0, 207);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;

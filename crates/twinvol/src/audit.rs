@@ -22,7 +22,8 @@ pub(super) fn audit(args: &args::Audit) -> Result<()> {
     // A dead disk is just when the log is wanted.
     let witness = witness(&directory)
         .inspect_err(|error| eprintln!("twinvol: checking the log without the store: {error:#}"));
-    let audit = Audit::of(&path, witness.ok(), args.pin).with_context(failed)?;
+    let mut audit = Audit::of(&path, witness.ok(), args.pin).with_context(failed)?;
+    audit.check_end(&directory).with_context(failed)?;
     if args.json {
         print_json(&audit)?;
     } else {

@@ -23,6 +23,7 @@ use std::io::{self, BufReader, ErrorKind};
 use std::path::Path;
 
 use serde::Serialize;
+use twinvol_host::directory::Directory;
 use twinvol_mirror::{Act, Anchor, Logged, Witness};
 
 use self::chain::{Chain, Line, Unseen};
@@ -85,7 +86,20 @@ impl Audit {
         Audit::keeping(path, witness, pin, |_| true)
     }
 
-    /// The same, with only some of the `entries`.
+    /// Holds the log of a stopped node against its length at the stop.
+    pub fn check_end(&mut self, directory: &Directory) -> io::Result<()> {
+        let (end, file) = (directory.logs_end_at_stop(), open(&directory.audit_log())?);
+        // The node may have started meanwhile.
+        if file.map_or(Ok(false), |it| writer::goes_on(&it, end))?
+            && directory.logs_end_at_stop() == end
+        {
+            self.faults.push("entries were added after the daemon had stopped".into());
+            self.intact = false;
+        }
+        Ok(())
+    }
+
+    /// As [`Self::of`], with only some of the `entries`.
     pub(crate) fn keeping(
         path: &Path,
         witness: Option<Witness>,

@@ -203,7 +203,9 @@ fn describe(act: &Act) -> String {
         }
         Act::Torn { bytes } => format!("cut off {bytes} bytes that a crash had left unfinished"),
         Act::Break { expected_entries, .. } => {
-            format!("the log was cut short, replaced or removed; it had {expected_entries} entries")
+            format!(
+                "the log was cut short, added to, replaced or removed; it had {expected_entries} entries"
+            )
         }
     }
 }

@@ -108,12 +108,14 @@ pub struct Log {
     pub identity: Identity,
     pub site: Option<String>,
     pub anchor: Anchor,
+    /// Its length at the clean stop before this run, until it has been checked against that.
+    pub ended_at: Option<u64>,
     decisions: Decisions,
 }
 
 impl Log {
     pub fn new(path: PathBuf, identity: Identity, anchor: Anchor) -> Log {
-        Log { path, identity, site: None, anchor, decisions: Decisions::default() }
+        Log { path, identity, site: None, anchor, ended_at: None, decisions: Decisions::default() }
     }
 
     /// Sees to it that each of `deeds`, all that there are since the anchor, is in the log once.
@@ -125,12 +127,14 @@ impl Log {
             OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(&self.path);
         let synced = file.map_err(Into::into).and_then(|file| self.write_to(&file, deeds, sync));
         let synced = synced.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.ended_at = None;
         self.anchor = synced.as_ref().map_or(self.anchor, |synced| synced.anchor);
         Ok(synced)
     }
 
     fn write_to(&mut self, mut file: &File, deeds: &[Deed], sync: bool) -> Result<Option<Synced>> {
-        let (length, broken) = (file.metadata()?.len(), !reaches(file, self.anchor)?);
+        let length = file.metadata()?.len();
+        let broken = !reaches(file, self.anchor)? || goes_on(file, self.ended_at)?;
         let start = if broken { Anchor::default() } else { self.anchor };
         let (mut unseen, mut logged) = (Unseen::new(deeds), Logged::default());
         if !broken && deeds.iter().any(|deed| deed.act.may_be_repeat()) {
@@ -224,6 +228,14 @@ impl Decisions {
         self.read = anchor;
         Ok(&self.logged)
     }
+}
+
+/// Whether a whole line follows `end`. Part of one passes for torn, and is cut off.
+pub(super) fn goes_on(mut file: &File, end: Option<u64>) -> io::Result<bool> {
+    let (Some(end), mut line) = (end, Vec::new()) else { return Ok(false) };
+    file.seek(SeekFrom::Start(end))?;
+    BufReader::new(file.take(MAX_UNSYNCED_BYTES)).read_until(b'\n', &mut line)?;
+    Ok(line.ends_with(b"\n") || line.len() as u64 == MAX_UNSYNCED_BYTES)
 }
 
 fn reaches(file: &File, Anchor { entries, bytes, head }: Anchor) -> io::Result<bool> {

@@ -49,7 +49,7 @@ impl Site {
         if path == "/targets" {
             return targets(&inventory, request.host.context("the request has no Host")?);
         }
-        if let Some((_, node)) = nodes(&inventory).find(|it| metrics_path(it.1) == path) {
+        if let Some((_, node)) = nodes(&inventory).find(|it| metrics_path(it.0, it.1) == path) {
             return Ok(Reply::found(metrics::PLAIN, self.metrics(node)?.join("\n") + "\n"));
         }
         let name = path.strip_prefix(page::PAIR_PATH).unwrap_or_default();
@@ -106,14 +106,15 @@ fn nodes(inventory: &inventory::Inventory) -> impl Iterator<Item = (&String, &En
     })
 }
 
-fn metrics_path(node: &Endpoint) -> String {
-    format!("/metrics-{}", hex::encode(node.address.to_string()))
+/// Two pairs may give their nodes the same addresses.
+fn metrics_path(pair: &str, node: &Endpoint) -> String {
+    format!("/metrics-{}", hex::encode(format!("{pair} {}", node.address)))
 }
 
 /// For Prometheus's discovery over HTTP. It asks no node, so one that is down stays a target.
 fn targets(inventory: &inventory::Inventory, host: &str) -> Result<Reply> {
-    let target = |(pair, node): (_, &Endpoint)| {
-        let (instance, path) = (node.address.to_string(), metrics_path(node));
+    let target = |(pair, node): (&String, &Endpoint)| {
+        let (instance, path) = (node.address.to_string(), metrics_path(pair, node));
         json!({ "targets": [host], "labels": { "pair": pair, "instance": instance, "__metrics_path__": path } })
     };
     Ok(Reply::found(

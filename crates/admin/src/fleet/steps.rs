@@ -42,6 +42,19 @@ pub struct Step {
     /// What must cross the pair's link before the order is answered.
     #[serde(skip)]
     awaited_blocks: u64,
+    #[serde(skip)]
+    rest: Rest,
+}
+
+/// What is left of a release once the first node has done it. In a cut, a node does that only for itself.
+#[derive(Default)]
+enum Rest {
+    #[default]
+    Nothing,
+    Ask(Endpoint, CopyId),
+    OutOfReach,
+    /// The order that is under way is the second node's.
+    Asked,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,12 +87,31 @@ impl Outcome {
 impl Step {
     pub fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
         let (pair, detail) = (pair.into(), detail.to_string());
-        Step { pair, outcome, action: None, detail, order: None, awaited_blocks: 0 }
+        let (order, rest) = (None, Rest::Nothing);
+        Step { pair, outcome, action: None, detail, order, awaited_blocks: 0, rest }
     }
 
     fn planned(pair: &str, action: String, detail: String, order: (Endpoint, Query)) -> Step {
         let (action, order) = (Some(action), Some(order));
         Step { action, order, ..Step::none(pair, Outcome::Planned, detail) }
+    }
+
+    fn hear(&mut self, answer: Result<Response, Failure>) {
+        const HALF: &str = "it is gone from one node, and goes from the other when the two meet";
+        let is_gone = matches!(&answer, Err(Failure::Refused(why)) if *why == Refusal::NoSuchCopy.to_string());
+        let (outcome, detail) = conclude(answer, &self.detail);
+        (self.outcome, self.detail) = match (std::mem::take(&mut self.rest), outcome) {
+            (Rest::Ask(other, id), Outcome::Done) => {
+                (self.order, self.rest) = (Some((other, Query::Release(id))), Rest::Asked);
+                return;
+            }
+            (Rest::OutOfReach, Outcome::Done) => (Outcome::Unknown, HALF.into()),
+            (Rest::Asked, _) if is_gone => (Outcome::Done, self.detail.clone()),
+            (Rest::Asked, Outcome::Failed | Outcome::Unknown) => {
+                (Outcome::Unknown, format!("{HALF}: {detail}"))
+            }
+            _ => (outcome, detail),
+        };
     }
 }
 
@@ -208,7 +240,7 @@ pub fn plan_releases(
         let copies: Vec<_> = pair
             .copies()
             .into_iter()
-            .filter(|copy| !copy.replica && is_wanted(pair, copy))
+            .filter(|copy| is_wanted(pair, copy) && (!copy.replica || is_named(pair, copy)))
             .collect();
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
@@ -220,11 +252,18 @@ pub fn plan_releases(
             steps.push(Step::none(&pair.pair, outcome, detail));
         } else {
             steps.extend(copies.into_iter().map(|copy| {
-                if is_named(pair, copy) || !copy.is_unsettled() {
+                if copy.replica {
+                    let detail = format!("copy {} is a replica, which cannot be released; it goes once the pair is level", copy.id);
+                    return Step::none(&pair.pair, Outcome::Failed, detail);
+                }
+                if is_named(pair, copy) || !copy.awaits_operator() {
                     return release(pair, copy);
                 }
-                let detail = format!("copy {} is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy", copy.id);
-                Step::none(&pair.pair, Outcome::Skipped, detail)
+                let reason = match copy.in_flight {
+                    true => "may hold a sale; look at it, and name it with --copy",
+                    false => "is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy",
+                };
+                Step::none(&pair.pair, Outcome::Skipped, format!("copy {} {reason}", copy.id))
             }));
         }
     }
@@ -279,18 +318,21 @@ fn is_planned(saved: &[Step], pair: &str, action: Option<&String>) -> bool {
 
 fn release(pair: &Pair, copy: &CopyReport) -> Step {
     let action = destruction_of(copy);
-    let able = pair.answering().find(|(_, report)| {
-        (report.status.linked || report.status.nearly_full || !copy.is_volume())
-            && report.copies.iter().any(|held| held.id == copy.id)
-    });
+    let has_it = |report: &Report| report.copies.iter().any(|held| held.id == copy.id);
+    let needs_no_link = |report: &Report| report.status.nearly_full || !copy.is_volume();
+    let able =
+        pair.answering().find(|(_, it)| (it.status.linked || needs_no_link(it)) && has_it(it));
     let obstacle = match (able, copy.id.parse::<CopyId>()) {
-        (Some((node, _)), Ok(id)) => {
-            return Step::planned(
-                &pair.pair,
-                action,
-                copy.describe(),
-                (node.clone(), Query::Release(id)),
-            );
+        (Some((node, report)), Ok(id)) => {
+            let rest = match pair.answering().find(|(_, it)| !std::ptr::eq(*it, report)) {
+                Some((other, it)) if has_it(it) && needs_no_link(report) => {
+                    Rest::Ask(other.clone(), id)
+                }
+                None if !report.status.linked => Rest::OutOfReach,
+                _ => Rest::Nothing,
+            };
+            let order = (node.clone(), Query::Release(id));
+            return Step { rest, ..Step::planned(&pair.pair, action, copy.describe(), order) };
         }
         (None, _) => Refusal::NoLink.to_string(),
         (_, Err(_)) => Failure::Nonsense.to_string(),
@@ -330,7 +372,7 @@ pub fn carry_out(steps: &mut [Step], key: &SecretKey) {
             if answer.as_ref().is_err_and(|failure| !matches!(failure, Failure::Refused(_))) {
                 silent.push(step.pair.clone());
             }
-            (step.outcome, step.detail) = conclude(answer, &step.detail);
+            step.hear(answer);
         }
         // Each further step would wait out the whole limit.
         for step in steps.iter_mut().filter(|step| silent.contains(&step.pair)) {

@@ -10,13 +10,16 @@ use socket2::Socket;
 use twinvol_admin::control::admin::lobby::{Guest, Lobby};
 use twinvol_admin::control::admin::{MAX_RANGES, Roster};
 use twinvol_admin::control::{Query, Response, read_query, write_line};
+use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::check_for_afar;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::operators::Operator;
 use twinvol_host::system::net::Impatient;
-use twinvol_mirror::{Adoption, Asker};
+use twinvol_mirror::{Adoption, Asker, Refusal};
 use twinvol_service::Ask;
 
+use super::settings::Scope;
+use super::warrant::{Warrant, check_may_decide};
 use crate::Handle;
 
 /// For each key, so that a stolen read-only one cannot lock the others out.
@@ -51,15 +54,23 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
     let respond = || {
         let query = query.context("the node did not understand; use the version that it runs")?;
         // Looked up now, and not at the handshake, so that a revocation spares no open connection.
-        let operator = roster.operator(key).context("this key has just been revoked here")?;
+        let warrant = Warrant { roster: roster.clone(), key };
+        let operator = warrant.operator()?;
         authorise(&operator, &query)?;
         let asker = Asker::new(&operator.name, &format!("key {key} from {from}"), None);
-        match query {
-            Query::Set(all) => {
-                super::settings::edit(handle, roster, &asker, move |it| it.assign(&all).map(Some))
-                    .map(|()| Response::Done)
+        if let Query::Set(all) = query {
+            let scope = Scope::Assigned(all.clone());
+            // A revocation may have had the lock of the settings first.
+            let assign = move |it: &Directory| warrant.check().and_then(|()| it.assign(&all));
+            super::settings::edit(handle, roster, &asker, &scope, move |it| assign(it).map(Some))?;
+            return Ok(Response::Done);
+        }
+        let handle = Handle { warrant: Some(warrant.clone()), ..handle.clone() };
+        match super::server::answer(query, &asker, &handle) {
+            Err(error) if error.downcast_ref() == Some(&Refusal::Withdrawn) => {
+                warrant.check().context("nothing was done").and(Err(error))
             }
-            query => super::server::answer(query, &asker, handle),
+            outcome => outcome,
         }
     };
     let response = respond().unwrap_or_else(|error| Response::Error(format!("{error:#}")));
@@ -92,12 +103,7 @@ fn authorise(operator: &Operator, query: &Query) -> Result<()> {
         | Query::Accept(_)
         | Query::Settle(..)
         | Query::WeighEvidence(..)
-        | Query::Service(Ask::Move(_)) => ensure!(
-            !operator.read_only,
-            "operator {}'s key is read-only on this node; use one that was added without \
-             --read-only",
-            operator.name
-        ),
+        | Query::Service(Ask::Move(_)) => check_may_decide(operator)?,
         _ => bail!("the admin API does not offer this; run the command on the node itself"),
     }
     if let Query::Set(assignments) = query {

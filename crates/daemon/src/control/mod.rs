@@ -13,3 +13,4 @@ mod service;
 pub(crate) mod settings;
 mod tills;
 mod verify;
+pub(crate) mod warrant;

@@ -15,7 +15,8 @@ use crate::service::ServiceCall;
 
 pub(super) fn ask(handle: &Handle, ask: Ask, asker: Asker) -> Result<()> {
     log!("{asker} asks to {ask}");
-    handle.call(|answer| Call::Service(ServiceCall::Ask(ask, asker.into(), answer))).wait()??;
+    let order = |answer| Call::Service(ServiceCall::Ask(ask, asker.into(), answer));
+    handle.call(|answer| handle.warranted(order(answer))).wait()??;
     handle.call(Call::AwaitLog).wait()
 }
 

@@ -9,7 +9,9 @@ use twinvol_admin::audit;
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
-use twinvol_host::directory::changes::{Former, Values, abridge, changed_keys, is_abridged};
+use twinvol_host::directory::changes::{
+    Assignment, Former, Values, abridge, changed_keys, is_abridged,
+};
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::settings::Settings;
 use twinvol_mirror::{Act, Asker, Refusal};
@@ -19,7 +21,24 @@ use crate::link::Routes;
 use crate::listening;
 use crate::machine::Machine;
 
+/// How much of the file is taken up. Root may have edited it for the next start, and no remote caller
+/// may put that into effect, or be named for it.
+pub(super) enum Scope {
+    All,
+    TrustedKeys,
+    Assigned(Vec<Assignment>),
+}
+
 pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) -> Result<()> {
+    reload_within(&Scope::All, handle, roster, asker)
+}
+
+fn reload_within(
+    scope: &Scope,
+    handle: &Handle,
+    roster: &Roster,
+    asker: Option<&Asker>,
+) -> Result<()> {
     // Held throughout, or an older reading could be taken up after a newer one.
     let mut in_effect = handle.in_effect.lock().unwrap_or_else(PoisonError::into_inner);
     let directory = handle.directory.clone();
@@ -29,6 +48,20 @@ pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) ->
         anyhow::Ok(found)
     };
     let (settings, key, invitation) = handle.apart.spawn("keys", read).wait()??;
+    let settings = match scope {
+        Scope::All => settings,
+        Scope::TrustedKeys => {
+            Settings { trusted_keys: settings.trusted_keys, ..in_effect.0.clone() }
+        }
+        Scope::Assigned(all) => {
+            let (old, key) = in_effect.clone();
+            let new = old.with(all)?;
+            take_up(&old, &new, handle, roster, asker)?;
+            let values = new.values_with(key)?;
+            in_effect.0 = new;
+            return audit_changes(handle, &old.values_with(key)?, values, asker);
+        }
+    };
     roster.replace(&key, &settings.operators)?;
     let door = invitation.map(|it| open_door(it, handle.clone(), roster.clone())).transpose()?;
     handle.set_credentials(Credentials::with_door(&key, &settings.trusted_keys, door)?)?;
@@ -141,6 +174,7 @@ pub(super) fn edit(
     handle: &Handle,
     roster: &Roster,
     asker: &Asker,
+    scope: &Scope,
     change: impl FnOnce(&Directory) -> Result<Option<Former>> + Send + 'static,
 ) -> Result<()> {
     let directory = handle.directory.clone();
@@ -155,7 +189,7 @@ pub(super) fn edit(
         }
     });
     if is_changed.recv().is_ok() {
-        reloaded.send(reload(handle, roster, Some(asker)))?;
+        reloaded.send(reload_within(scope, handle, roster, Some(asker)))?;
     }
     edit.wait()?
 }
@@ -176,7 +210,7 @@ fn open_door(invitation: Invitation, handle: Handle, roster: Roster) -> io::Resu
     std::thread::Builder::new().name("door".into()).spawn(move || {
         for (invitation, key) in arrivals {
             let asker = Asker::new("join", "the token of `twinvol invite`", None);
-            match edit(&handle, &roster, &asker, move |it| {
+            match edit(&handle, &roster, &asker, &Scope::TrustedKeys, move |it| {
                 it.redeem(invitation, key).map(|()| None)
             }) {
                 Ok(()) => log!("a node has joined with the token, and its key is {key}"),

@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use twinvol_host::system::lifeline::Lifeline;
-use twinvol_mirror::{Answer, ClientId, CommandId, Event, Refusal, Reply, RequestError, RequestId};
+use twinvol_mirror::{
+    Answer, ClientId, Command, CommandId, Event, Refusal, Reply, RequestError, RequestId,
+};
 
 use super::EventLoop;
 use super::report::Asker;
+use crate::control::warrant::Warrant;
 use crate::handle::Call;
 use crate::opener::NewDisk;
+use crate::service::ServiceCall;
 
 /// Operators' commands and requests count up from here, far above those of NBD clients.
 pub(super) const FIRST_CALL: u64 = 1 << 63;
@@ -26,12 +30,14 @@ pub(super) struct Calls {
     held: Option<Call>,
     commands: HashMap<CommandId, Sender<Result<Answer, Refusal>>>,
     requests: HashMap<RequestId, Sender<Result<Reply, RequestError>>>,
+    /// Of the commands that remote operators have given, and whether each is a resolve.
+    warrants: HashMap<CommandId, (Warrant, bool)>,
 }
 
 impl Calls {
     pub(super) fn new(incoming: Receiver<Call>) -> Calls {
-        let (commands, requests) = Default::default();
-        Calls { incoming, next: FIRST_CALL, held: None, commands, requests }
+        let (commands, requests, warrants) = Default::default();
+        Calls { incoming, next: FIRST_CALL, held: None, commands, requests, warrants }
     }
 
     pub(super) fn has_one_held(&self) -> bool {
@@ -44,6 +50,7 @@ impl Calls {
     }
 
     pub(super) fn answer(&mut self, id: CommandId, result: Result<Answer, Refusal>) {
+        self.warrants.remove(&id);
         _ = self.commands.remove(&id).expect("one answer each").send(result);
     }
 
@@ -68,6 +75,7 @@ impl EventLoop {
 
     fn take_call(&mut self, now: Duration, call: Call) {
         match call {
+            Call::Warranted(warrant, order) => self.take_order(now, warrant, *order),
             Call::Report(answer) => self.askers.push((self.now(), Asker::Once(answer))),
             Call::Subscribe(reader) => self.askers.push((self.now(), Asker::Reader(reader))),
             Call::Witness(answer) => drop(answer.send(self.node.witness())),
@@ -76,9 +84,7 @@ impl EventLoop {
                 let tip = self.node.tip().write_numbers().collect();
                 drop(answer.send(twinvol_admin::control::Lineage { tip, has_all, has_any }));
             }
-            Call::Service(crate::service::ServiceCall::Ask(.., answer))
-                if !self.node.can_record_decision() =>
-            {
+            Call::Service(ServiceCall::Ask(.., answer)) if !self.node.can_record_decision() => {
                 drop(answer.send(Err(twinvol_mirror::Refusal::AuditBacklog.into())))
             }
             Call::Service(call) => self.service.take_call(now, call),
@@ -127,6 +133,7 @@ impl EventLoop {
             Call::AuditSetting(act) => self.node.audit_setting(*act),
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");
+                self.withdraw_unwarranted(now);
                 self.link.set_credentials(credentials, answer);
             }
             Call::Listen(place, socket) => {
@@ -145,6 +152,39 @@ impl EventLoop {
             Call::Stranded(answer) => drop(answer.send(self.node.stranded())),
             Call::Attach(disk, answer) => drop(answer.send(self.attach(now, *disk))),
         }
+    }
+
+    fn take_order(&mut self, now: Duration, warrant: Warrant, order: Call) {
+        match (warrant.check(), order) {
+            (Err(_), Call::Command(.., answer)) => drop(answer.send(Err(Refusal::Withdrawn))),
+            (Err(error), Call::Service(ServiceCall::Ask(.., answer))) => {
+                drop(answer.send(Err(error)))
+            }
+            (Ok(()), Call::Command(command, asker, answer)) => {
+                let is_resolve = matches!(command, Command::ResolveExactly(..));
+                self.calls.warrants.insert(self.calls.next, (warrant, is_resolve));
+                self.take_call(now, Call::Command(command, asker, answer));
+            }
+            (Ok(()), Call::Service(ServiceCall::Ask(ask, asker, answer)))
+                if self.node.can_record_decision() =>
+            {
+                self.service.ask(now, ask, *asker, answer, Some(warrant))
+            }
+            (_, order) => self.take_call(now, order),
+        }
+    }
+
+    /// A change of keys is answered only after this, so no order that waits outlasts its operator's right.
+    fn withdraw_unwarranted(&mut self, now: Duration) {
+        let void = self.calls.warrants.extract_if(|_, (warrant, _)| warrant.check().is_err());
+        for (id, (_, is_resolve)) in Vec::from_iter(void) {
+            if !self.node.withdraw_put_off(id) && is_resolve {
+                log!("a resolve is withdrawn, since its operator may no longer decide");
+                let (unheard, _) = std::sync::mpsc::channel();
+                self.take_call(now, Call::Command(Command::Withdraw, None, unheard));
+            }
+        }
+        self.service.withdraw_unwarranted(now);
     }
 
     fn attach(&mut self, now: Duration, disk: NewDisk) -> Result<()> {

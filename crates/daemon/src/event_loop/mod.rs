@@ -83,6 +83,8 @@ pub(super) struct Parts {
     pub(super) gauge: Gauge,
     pub(super) memo: MemoWriter,
     pub(super) memo_shares_disk: bool,
+    /// See [`Log::ended_at`].
+    pub(super) logs_end: Option<u64>,
     pub(super) credentials: Credentials,
     pub(super) start_admin: StartAdmin,
     pub(super) nbd_listener: Socket,
@@ -138,7 +140,7 @@ impl EventLoop {
         let (sender, calls) = mpsc::channel();
         let (identity, anchor) = (parts.node.identity().clone(), parts.node.witness().anchor);
         let mut audit_log = Log::new(parts.directory.audit_log(), identity, anchor);
-        audit_log.site = settings.site.clone();
+        (audit_log.site, audit_log.ended_at) = (settings.site.clone(), parts.logs_end);
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
             service: ServiceDriver::new(
@@ -198,12 +200,14 @@ impl EventLoop {
                 ports: Ports::default(),
                 nbd_tls: Arc::new(parts.nbd_tls.into()),
                 meter,
+                warrant: None,
             },
         ))
     }
 
     /// Returns how far the scrub has come.
-    pub(super) fn run(mut self) -> Result<ScrubProgress> {
+    /// Returns how far the scrub has come, and where the audit log ends, if that is known.
+    pub(super) fn run(mut self) -> Result<(ScrubProgress, Option<u64>)> {
         trace::start(&self.node.identity().node)?;
         let (mut deadline, mut turns) = (Duration::ZERO, Turns::default());
         loop {
@@ -232,7 +236,7 @@ impl EventLoop {
                 }
                 Next::Exit => {
                     log!("stopped");
-                    return Ok(self.node.scrub_progress());
+                    return Ok((self.node.scrub_progress(), self.observers.logs_end(&self.node)));
                 }
             }
         }

@@ -124,6 +124,11 @@ pub fn check_for_afar(assignments: &[Assignment]) -> Result<()> {
 }
 
 impl Settings {
+    /// These, with nothing else changed.
+    pub fn with(&self, assignments: &[Assignment]) -> Result<Settings> {
+        Settings::from_toml(&assign(&toml_edit::ser::to_string(self)?, assignments)?)
+    }
+
     /// All of which a change is audited.
     pub fn values_with(&self, key: PublicKey) -> Result<Values> {
         let mut values = self.values()?;

@@ -13,6 +13,8 @@ pub struct Logged {
     released: BTreeSet<String>,
     /// How each copy that has not been released was listed.
     copies: BTreeMap<String, Act>,
+    /// The same for [`Act::DoubtCopy`], since one copy may have both entries.
+    doubt_copies: BTreeMap<String, Act>,
     /// What the volume has grown to.
     sizes_bytes: BTreeSet<u64>,
     /// The latest for each copy.
@@ -35,15 +37,21 @@ impl Logged {
             // Backups may bring a copy back without an entry, so a release that is made now is never a repeat.
             Act::Release { copy, heard, .. } => {
                 self.copies.remove(copy);
+                self.doubt_copies.remove(copy);
                 return self.released.insert(copy.clone()) || !heard;
             }
             Act::OldRelease { copy, .. } => {
                 self.copies.remove(copy);
+                self.doubt_copies.remove(copy);
                 self.released.insert(copy.clone());
             }
             Act::Copy { copy, .. } | Act::DoubtCopy { copy, .. } => {
                 self.released.remove(copy);
-                return self.copies.insert(copy.clone(), act.clone()).as_ref() != Some(act);
+                let listed = match act {
+                    Act::Copy { .. } => &mut self.copies,
+                    _ => &mut self.doubt_copies,
+                };
+                return listed.insert(copy.clone(), act.clone()).as_ref() != Some(act);
             }
             Act::Grow { asker, size_bytes, .. } => {
                 return self.sizes_bytes.insert(*size_bytes) || asker.is_some();

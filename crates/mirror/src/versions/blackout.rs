@@ -1,6 +1,6 @@
-//! A [trailing memo](crate::Config::trailing_memo) may not name the last sales before a power loss. If the
-//! peer was down too and has lost them, they pass for writes in flight. So from a meeting of two nodes that were
-//! both down, until the pair is level, each copy of writes in flight is *unsettled*.
+//! A machine that was down may have been rolled back to the moment of a sale, and that sale then passes for
+//! a write in flight. So from a meeting before which either node was down, until the pair is level, each copy
+//! of writes in flight is marked: it *may hold sales*.
 
 use bytes::Bytes;
 use twinvol_store::Record;
@@ -25,9 +25,17 @@ impl Versions {
     }
 
     /// At a meeting. An earlier release does not say whether its memo trails, and gets an exact one.
-    pub(crate) fn hear_whether_memo_trails(&mut self, peers: Option<bool>, were_both_down: bool) {
+    pub(crate) fn hear_whether_memo_trails(&mut self, peers: Option<bool>) {
         self.log.allow_trailing(peers.is_some());
-        if were_both_down && (self.memo_trails() || peers == Some(true)) {
+    }
+
+    /// At a meeting.
+    pub(crate) fn hear_of_downtime(&mut self, was_either_down: bool) {
+        // After an `accept`, a node no longer counts as down, but its writes are as doubtful as before.
+        let is_from_start = |generation| self.found_in_doubt.count_of(generation) > 0;
+        if was_either_down
+            || self.doubt().iter().any(|it| is_from_start(it.write_number.generation))
+        {
             self.set_blackout(true);
         }
     }

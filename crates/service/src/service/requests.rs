@@ -82,6 +82,15 @@ impl Service {
         Ok(())
     }
 
+    /// Refuses the move that was asked for here, unless the service has begun to leave its node.
+    pub fn withdraw_move(&mut self, reason: &str) {
+        let Some(Request { goal: Goal::On(node), .. }) = &self.ours.request else { return };
+        let source = if *node == self.name { self.peers_stage() } else { self.stage() };
+        if source.is_up() {
+            (self.ours.request, self.answer) = (None, Some(Err(Refusal::Failed(reason.into()))));
+        }
+    }
+
     pub fn take_answer(&mut self) -> Option<Result<(), Refusal>> {
         self.answer.take()
     }

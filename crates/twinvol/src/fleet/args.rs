@@ -51,10 +51,10 @@ pub(crate) enum FleetCommand {
         /// Only copies that both nodes have had for at least this long, like 30d
         #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
         older_than: Option<Duration>,
-        /// Only this copy, even if it is unsettled; may be repeated
+        /// Only this copy, even if it is unsettled or may hold a sale; may be repeated
         #[arg(long, value_name = "ID", value_parser = copy_id)]
         copy: Vec<CopyId>,
-        /// Copies of writes in flight, which are otherwise left out unless --copy names them
+        /// Copies of writes in flight, which are otherwise left out; not those that may hold a sale
         #[arg(long, conflicts_with = "copy")]
         in_flight: bool,
     },

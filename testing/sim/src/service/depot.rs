@@ -182,6 +182,11 @@ impl Depot {
         }
     }
 
+    /// As when its operator's key is revoked.
+    pub fn withdraw_move(&mut self, side: Side) {
+        self.rooms[side].service.iter_mut().for_each(|it| it.withdraw_move("it was withdrawn"));
+    }
+
     pub fn ask(&mut self, side: Side, ask: Ask) -> Result<(), Refusal> {
         self.begin_asking(side, ask);
         self.until(|depot| !depot.rooms[side].is_asked);

@@ -53,6 +53,27 @@ fn peek(pair: &mut Pair, side: Side, block: u32) -> WriteId {
     write
 }
 
+/// Q4.
+#[test]
+fn a_copy_may_hold_sales_if_either_node_was_down() {
+    let marks = |pair: &mut Pair| {
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(1000));
+        let [ours, theirs] = Side::BOTH.map(|it| pair.status(it).doubt_copies);
+        assert_eq!(ours, theirs);
+        Vec::from_iter(ours.iter().map(|it| it.may_hold_sales))
+    };
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        crash_with_a_write_only_here(&mut pair, side, 1);
+        pair.write(side.peer(), 2);
+        assert_eq!(marks(&mut pair), [true]);
+        crash_with_a_write_only_on_the_peer(&mut pair, side, 3);
+        pair.write(side, 4);
+        assert_eq!(marks(&mut pair), [true, true]);
+    }
+}
+
 #[test]
 fn a_connection_that_has_read_such_a_write_is_closed_when_it_goes() {
     for (holder, only_here) in [(A, false), (B, false), (A, true), (B, true)] {

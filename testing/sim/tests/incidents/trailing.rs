@@ -112,7 +112,7 @@ fn a_disk_that_dies_with_the_power_in_a_burst_raises_no_alarm() {
     }
 }
 
-/// Sells on that node before the two meet. Returns whether each copy of writes in flight is unsettled.
+/// Sells on that node before the two meet. Returns whether each copy of writes in flight may hold sales.
 fn copies_after(setup: Setup, seller: Side, steps: u64, down: &[Side], first: Side) -> Vec<bool> {
     let mut pair = in_burst(setup, seller);
     pair.begin_write(seller, 1);
@@ -130,7 +130,7 @@ fn copies_after(setup: Setup, seller: Side, steps: u64, down: &[Side], first: Si
 }
 
 #[test]
-fn a_blackout_at_any_step_needs_no_operator_and_only_it_leaves_an_unsettled_copy() {
+fn a_blackout_at_any_step_needs_no_operator_and_marks_its_copy() {
     for (trails, is_blackout) in [(true, true), (true, false), (false, true)] {
         let cases = (0..24).flat_map(|steps| CASES.map(|case| (steps, case)));
         let copies = Vec::from_iter(cases.flat_map(|(steps, (seller, first))| {
@@ -140,7 +140,7 @@ fn a_blackout_at_any_step_needs_no_operator_and_only_it_leaves_an_unsettled_copy
             let first = if is_blackout { first } else { seller.peer() };
             copies_after(setup, seller, steps, down, first)
         }));
-        assert!(!copies.is_empty() && copies.iter().all(|&it| it == (trails && is_blackout)));
+        assert!(!copies.is_empty() && copies.iter().all(|&it| it));
     }
 }
 

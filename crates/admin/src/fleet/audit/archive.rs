@@ -3,6 +3,7 @@
 //! ```text
 //! PAIR/NODE/1/audit.log    a node's log; one that does not begin with this goes into 2, and so on
 //! PAIR/accepted            a line of JSON for each finding that somebody has accepted
+//! PAIR/opened              the same for each case that was found open, and that no log had begun
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -10,12 +11,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_host::directory::settings::check_name;
 use twinvol_host::directory::{Directory, sync_directory};
 use twinvol_host::{text, units};
 use twinvol_mirror::Witness;
 
+use super::case::Kind;
 use crate::audit::Audit;
 use crate::audit::piece::{Beginning, Piece, Tally};
 
@@ -23,6 +26,7 @@ use crate::audit::piece::{Beginning, Piece, Tally};
 const MOST_LOG_BYTES: u64 = 1 << 30;
 const INCOMING: &str = "incoming";
 const ACCEPTED: &str = "accepted";
+const OPENED: &str = "opened";
 
 pub struct Archive {
     path: PathBuf,
@@ -37,6 +41,14 @@ pub(super) struct Acceptance {
     pub(super) time: String,
     pub(super) by: String,
     pub(super) reason: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opening {
+    pub(super) kind: Kind,
+    pub(super) id: String,
+    pub(super) time: String,
+    pub(super) text: String,
 }
 
 impl Archive {
@@ -146,7 +158,32 @@ impl Archive {
     }
 
     pub(super) fn accepted(&self, pair: &str) -> Result<Vec<Acceptance>> {
-        let path = self.path.join(pair).join(ACCEPTED);
+        self.read(pair, ACCEPTED)
+    }
+
+    pub(super) fn openings(&self, pair: &str) -> Result<Vec<Opening>> {
+        self.read(pair, OPENED)
+    }
+
+    /// Each is noted once, and once more if it has been accepted since.
+    pub(super) fn remember(&self, pair: &str, open: &[Opening]) -> Result<()> {
+        let (openings, accepted) = (self.openings(pair)?, self.accepted(pair)?);
+        let is_news = |new: &&Opening| {
+            openings.iter().filter(|it| it.id == new.id).count()
+                <= accepted.iter().filter(|it| it.id == new.id).count()
+        };
+        open.iter().filter(is_news).try_for_each(|it| self.append(pair, OPENED, it))
+    }
+
+    fn append(&self, pair: &str, name: &str, line: &impl Serialize) -> Result<()> {
+        let (folder, line) = (self.path.join(pair), serde_json::to_string(line)? + "\n");
+        let path = folder.join(name);
+        let appended = fs::create_dir_all(folder).and_then(|()| text::append(&path, &line));
+        appended.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn read<T: DeserializeOwned>(&self, pair: &str, name: &str) -> Result<Vec<T>> {
+        let path = self.path.join(pair).join(name);
         let lines = match text::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             lines => lines.with_context(|| format!("cannot read {}", path.display()))?,
@@ -165,10 +202,7 @@ impl Archive {
     ) -> Result<Acceptance> {
         let time = units::moment(units::unix_millis());
         let it = Acceptance { id: id.into(), steps, time, by: by.into(), reason: reason.into() };
-        let path = self.path.join(pair).join(ACCEPTED);
-        let appended = text::append(&path, &(serde_json::to_string(&it)? + "\n"));
-        appended.with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(it)
+        self.append(pair, ACCEPTED, &it).map(|()| it)
     }
 }
 

@@ -1,25 +1,22 @@
 //! A pair's divergences and losses. The logs say what happened, and the nodes what is still open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use twinvol_host::units::{blocks, date, moment};
+use twinvol_host::units::{blocks, date, moment, unix_millis};
 use twinvol_mirror::{Act, Asker, Means, State};
 
+use super::archive::Opening;
 use super::case::{Case, Kind, Standing};
+use super::ending::{Effect, ending};
 use crate::audit::{Event, words};
 use crate::fleet::condition::are_diverging;
 use crate::fleet::survey::Pair;
 use crate::report::Report;
 use crate::report::access::{lost_writes, unheard_writes};
-use crate::report::health::MEMO_LOST;
+use crate::report::health::{BLOCKS_LOST, MEMO_LOST};
 
-#[derive(Clone, Copy, PartialEq)]
-enum Effect {
-    Begins,
-    /// A copy is gone, whether or not anybody has dealt with its sales.
-    Destroys,
-    Ends,
-}
+/// The id of a divergence that nobody has resolved yet. Its resolve gives it another.
+const NOW: &str = "now";
 
 /// What an entry does to the matter with its `id`.
 struct Bearing {
@@ -27,6 +24,12 @@ struct Bearing {
     id: String,
     effect: Effect,
     by: Option<Asker>,
+}
+
+impl Bearing {
+    fn with(self, effect: Effect) -> Bearing {
+        Bearing { effect, ..self }
+    }
 }
 
 fn of_copy(copy: &str) -> String {
@@ -58,14 +61,16 @@ fn bearings(node: &str, event: &Event) -> Vec<Bearing> {
         }
         Act::Promote { promoted, copy, asker, .. } => {
             let left = copy.map(|it| begins(Kind::Copy, of_copy(&it)));
-            return left.into_iter().chain([ends(Kind::Copy, of_copy(&promoted), asker)]).collect();
+            let promoted = ends(Kind::Copy, of_copy(&promoted), asker);
+            return left.into_iter().chain([promoted.with(Effect::Promotes)]).collect();
         }
         Act::Copy { copy, .. } | Act::Import { copy: Some(copy), .. } => {
             begins(Kind::Copy, of_copy(&copy))
         }
         Act::Settle { copy, asker, .. } => ends(Kind::Copy, of_copy(&copy), asker),
-        Act::Release { copy, .. } | Act::OldRelease { copy, .. } => {
-            Bearing { effect: Effect::Destroys, ..begins(Kind::Copy, of_copy(&copy)) }
+        Act::DoubtCopy { copy, .. } => begins(Kind::Copy, of_copy(&copy)).with(Effect::IsInFlight),
+        Act::Release { copy, asker, .. } | Act::OldRelease { copy, asker, .. } => {
+            ends(Kind::Copy, of_copy(&copy), asker).with(Effect::Destroys)
         }
         Act::Loss { node, since_unix_seconds: since, .. } => {
             begins(Kind::Loss, of_loss(Kind::Loss, &node, since))
@@ -97,6 +102,10 @@ pub(super) fn has_bearing(event: &Event) -> bool {
 struct Matters<'a> {
     pair: &'a str,
     cases: BTreeMap<String, Case>,
+    /// The ids of those whose beginning a log has.
+    logged: BTreeSet<String>,
+    /// Those that are open, and that no log has begun.
+    unlogged: Vec<Opening>,
 }
 
 impl Matters<'_> {
@@ -109,33 +118,54 @@ impl Matters<'_> {
         case
     }
 
-    /// All the entries of one matter, each with its node.
-    fn read(&mut self, mut entries: Vec<(&str, &Event, Bearing)>) {
+    /// All the entries of one matter, each with its node, and in the order of that node's log.
+    fn read(&mut self, id: &str, entries: Vec<(&str, &Event, Bearing)>, was_open: bool) {
+        let is_begun = entries.iter().any(|(.., it)| it.effect == Effect::Begins);
+        let Some(kind) = entries.iter().map(|(.., it)| it.kind).min() else { return };
         // Snapshots and writes in flight are promoted or released too, and are no matter by themselves.
-        if entries.iter().all(|(.., it)| it.kind == Kind::Copy && it.effect != Effect::Begins) {
+        if kind == Kind::Copy && !is_begun && !was_open {
             return;
         }
-        entries.sort_by_key(|(_, event, _)| &event.time);
-        let (mut repeats, mut begun, mut ended) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (node, event, Bearing { kind, id, effect, by }) in entries {
-            let (case, text) = (self.get(kind, id), words::sentence(event));
+        if is_begun {
+            self.logged.insert(id.into());
+        }
+        let (case, mut repeats) = (self.get(kind, id.into()), BTreeMap::new());
+        let mut by_time = Vec::from_iter(&entries);
+        by_time.sort_by_key(|(_, event, _)| &event.time);
+        for &(node, event, _) in by_time {
+            let mut text = words::sentence(event);
+            let is_confirmed = || {
+                (entries.iter())
+                    .any(|it| it.0 != node && it.1.name == event.name && it.1.facts == event.facts)
+            };
+            if event.name == "settle" && !is_confirmed() {
+                text = format!("only {node}'s log says that {text}");
+            }
             // Both nodes log most steps. What one node logs twice has happened twice.
             let nth = *repeats.entry((node, text.clone())).and_modify(|it| *it += 1).or_insert(1);
             case.add_nth(Some(&event.time), &text, nth);
-            *begun.entry(node).or_insert(0) += usize::from(effect == Effect::Begins);
-            *ended.entry(node).or_insert(0) += usize::from(effect == Effect::Ends);
-            case.settled_by = by.map(|it| it.to_string()).or(case.settled_by.take());
-            // Several entries announce one copy, but each loss has its own.
-            let is_copy = matches!(case.kind, Kind::Copy | Kind::Divergence);
-            let needed = if is_copy { 1 } else { begun.values().copied().fold(1, usize::max) };
-            let has_ended = ended.values().any(|&it| it >= needed);
-            case.standing = if has_ended { Standing::Closed } else { Standing::Unexplained };
+        }
+        let effects =
+            Vec::from_iter(entries.iter().map(|it| (it.0, it.2.effect, it.2.by.as_ref())));
+        if let Some(by) = ending(matches!(kind, Kind::Copy | Kind::Divergence), &effects) {
+            (case.standing, case.settled_by) = (Standing::Closed, by.map(Asker::to_string));
+        }
+    }
+
+    /// An earlier audit found it open, by a node's word alone.
+    fn recall(&mut self, Opening { kind, id, time, text }: &Opening) {
+        if !self.logged.contains(id) {
+            self.get(*kind, id.clone())
+                .add(Some(time), &format!("the audit of {time} found: {text}"));
         }
     }
 
     /// `what` stands in for the logs, if they lack it.
     fn keep_open(&mut self, kind: Kind, id: String, what: (Option<u64>, &str), step: &str) {
+        if !self.logged.contains(&id) && id != NOW && self.unlogged.iter().all(|it| it.id != id) {
+            let time = moment(unix_millis());
+            self.unlogged.push(Opening { kind, id: id.clone(), time, text: what.1.into() });
+        }
         let case = self.get(kind, id);
         if case.steps.is_empty() {
             case.add(what.0.map(|it| moment(it.saturating_mul(1000))).as_deref(), what.1);
@@ -146,11 +176,15 @@ impl Matters<'_> {
 
     fn hear(&mut self, report: &Report) {
         const ACCEPT: &str = "nobody has run `twinvol accept`";
-        for copy in report.copies.iter().filter(|it| it.needs_settling() && it.settled.is_none()) {
+        for copy in report.copies.iter().filter(|it| it.awaits_operator()) {
             let (id, held) = (of_copy(&copy.id), blocks(copy.changed_blocks));
             let what = format!("{id} keeps {}'s version of {held}", copy.node);
             let what = (Some(copy.created_unix_seconds), &*what);
-            self.keep_open(Kind::Copy, id, what, "nobody has run `twinvol settle`");
+            let step = match copy.in_flight {
+                true => "it may hold a sale, and nobody has looked at it and run `twinvol release`",
+                false => "nobody has run `twinvol settle`",
+            };
+            self.keep_open(Kind::Copy, id, what, step);
         }
         let status = &report.status;
         for (kind, losses) in
@@ -166,6 +200,12 @@ impl Matters<'_> {
                 self.keep_open(kind, of_loss(kind, writer, since), what, ACCEPT);
             }
         }
+        if report.has(BLOCKS_LOST) {
+            let what = format!("{} cannot read blocks of the volume or of a copy", status.node);
+            let step = "they are still unreadable; see `twinvol status` there";
+            let id = format!("unreadable blocks on {}", status.node);
+            self.keep_open(Kind::Unreadable, id, (None, &what), step);
+        }
         if report.has(MEMO_LOST) {
             let id = format!("memo of {}", status.node);
             self.keep_open(Kind::MemoLost, id, (None, "the memo was lost"), ACCEPT);
@@ -173,9 +213,15 @@ impl Matters<'_> {
     }
 }
 
-/// `logs` has each node's name and events.
-pub(super) fn cases(pair: &Pair, logs: &[(String, Vec<Event>)]) -> Vec<Case> {
-    let mut matters = Matters { pair: &pair.pair, cases: BTreeMap::new() };
+/// `logs` has each node's name and events, and `earlier` what the archive remembers. Also returns the open
+/// cases that only a node's status shows, since nothing else would be left of those.
+pub(super) fn cases(
+    pair: &Pair,
+    logs: &[(String, Vec<Event>)],
+    earlier: &[Opening],
+) -> (Vec<Case>, Vec<Opening>) {
+    let (cases, logged, unlogged) = Default::default();
+    let mut matters = Matters { pair: &pair.pair, cases, logged, unlogged };
     let mut by_id = BTreeMap::<String, Vec<_>>::new();
     for (node, event) in logs.iter().flat_map(|(node, log)| log.iter().map(move |it| (&**node, it)))
     {
@@ -183,22 +229,25 @@ pub(super) fn cases(pair: &Pair, logs: &[(String, Vec<Event>)]) -> Vec<Case> {
             by_id.entry(bearing.id.clone()).or_default().push((node, event, bearing));
         }
     }
-    by_id.into_values().for_each(|entries| matters.read(entries));
+    for (id, entries) in by_id {
+        matters.read(&id, entries, earlier.iter().any(|it| it.id == id));
+    }
+    earlier.iter().for_each(|it| matters.recall(it));
     let reports = Vec::from_iter(pair.answering().map(|(_, report)| report));
     reports.iter().for_each(|report| matters.hear(report));
     if reports.iter().any(|it| it.status.state == State::Diverged) || are_diverging(&reports) {
         let since = reports.iter().flat_map(|it| it.state_since_unix_seconds).min();
         let what = (since, "both nodes have written alone");
-        matters.keep_open(Kind::Divergence, "now".into(), what, "nobody has run `twinvol resolve`");
+        matters.keep_open(Kind::Divergence, NOW.into(), what, "nobody has run `twinvol resolve`");
     }
     for case in matters.cases.values_mut().filter(|it| it.standing == Standing::Unexplained) {
         if reports.len() < 2 {
             case.standing = Standing::Open;
         }
         case.settled_by = None;
-        case.add(None, "no log shows that anybody has settled this");
+        case.add(None, "the logs do not both show that anybody has settled this");
     }
-    matters.cases.into_values().collect()
+    (matters.cases.into_values().collect(), matters.unlogged)
 }
 
 /// What both nodes must log, in words that are the same for both.

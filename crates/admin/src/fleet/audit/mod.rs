@@ -2,6 +2,7 @@
 
 mod archive;
 mod case;
+mod ending;
 mod matters;
 
 use std::collections::BTreeSet;
@@ -181,8 +182,10 @@ fn examine(
         }
     }
     let fault = |text: &String| Case::found(&pair.pair, Kind::Log, Standing::Unexplained, text);
-    found.cases.extend(faults.iter().map(fault).chain(matters::cases(pair, &logs)));
-    close_accepted(&pair.pair, &mut found.cases, archive)
+    let (cases, unlogged) = matters::cases(pair, &logs, &archive.openings(&pair.pair)?);
+    found.cases.extend(faults.iter().map(fault).chain(cases));
+    close_accepted(&pair.pair, &mut found.cases, archive)?;
+    archive.remember(&pair.pair, &unlogged)
 }
 
 fn close_accepted(pair: &str, cases: &mut [Case], archive: &Archive) -> Result<()> {
