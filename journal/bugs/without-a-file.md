@@ -10,7 +10,7 @@ These K bugs have no file:
 | K31 | no bug; see [K28](K28-needless-alarms-after-restores.md) |
 | K36 | open; a fix would be a feature |
 | K50, K51 | open; they are missed times and sizes, and there was no time for them |
-| K54, K55 | open, with expected failures. Of K55, plain NBD on loopback is now closed to other users, and the audit log is left |
+| K54 | open, with an expected failure |
 | K56 to K59 | fixed in the documents |
 
 Some K bugs are filed under another number:

@@ -639,22 +639,6 @@ fn entries_cannot_be_added_unseen_after_a_clean_stop() {
     wait_until("the log records it", || faults().contains("records that the log was found"));
 }
 
-/// Open: K55.
-#[test]
-#[should_panic = "the shortened log passes"]
-fn root_cannot_take_entries_back_by_putting_back_the_store_too() {
-    let pair = depot().start();
-    let (node, earlier) = (&pair.a, pair.scratch().join("earlier"));
-    node.stop();
-    copy_dir(&node.settings.dir, &earlier);
-    node.start();
-    let pin = settled(node)["head"].as_str().unwrap().to_owned();
-    node.stop();
-    copy_dir(&earlier, &node.settings.dir);
-    assert_eq!(node.run("audit", &["--pin", &pin]).code, Some(1));
-    assert_eq!(node.run("audit", &[]).code, Some(1), "the shortened log passes");
-}
-
 /// Release 0.1.0 wrote these files. Its log could not be written while the other node resolved and released.
 #[test]
 fn decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo() {

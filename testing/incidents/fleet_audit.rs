@@ -381,3 +381,35 @@ fn a_loss_that_is_accepted_in_a_cut_and_found_at_its_end_is_in_both_logs() {
     let audit = office.audit(&["--all"]);
     assert!(open(&audit).is_empty() && cases(&audit).contains(&"york loss closed".into()));
 }
+
+/// K55. Head office has never seen this depot, so it has no pin.
+#[test]
+fn root_cannot_take_entries_back_by_putting_back_the_store_too() {
+    let office = Office::new();
+    let york = office.enlist("york");
+    let (node, earlier) = (&york.a, york.scratch().join("earlier"));
+    node.stop();
+    copy_dir(&node.settings.dir, &earlier);
+    let kept = fs::read_to_string(earlier.join("audit.log")).unwrap();
+    let mut pin = String::new();
+    // The peer hears of a head only with a pulse, which a stop may overtake.
+    wait_until("b has noted a later head", || {
+        node.start();
+        york.wait_for("connected");
+        node.run("set", &[&format!("reserve={}MiB", fastrand::u8(1..))]).ok();
+        node.stop();
+        york.b.wait_for("separated");
+        settled(&york.b);
+        let cut = entries(&york.b, "cut").pop().unwrap_or_default();
+        pin = cut["peer_head"].as_str().unwrap_or_default().into();
+        !kept.contains(&pin)
+    });
+    node.run("audit", &["--pin", &pin]).ok();
+
+    copy_dir(&earlier, &node.settings.dir);
+    assert_eq!(node.run("audit", &["--pin", &pin]).code, Some(1));
+    node.start();
+    let audit = office.audit(&["--all"]);
+    assert!(open(&audit).contains(&"york log unexplained".into()), "{audit:#}");
+    assert_mentions(&audit.to_string(), &pin[..32]);
+}

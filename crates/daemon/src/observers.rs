@@ -92,6 +92,7 @@ impl Observers {
                     self.unsynced -= deeds;
                     self.log_progressed = now;
                     self.audit_was_broken |= broken;
+                    node.share_log_head(anchor.head);
                     node.deeds_logged(
                         deeds,
                         anchor,
@@ -140,6 +141,7 @@ impl Observers {
                 self.log_progressed = now;
             }
             self.unsynced += deeds.len();
+            node.peers_log_head().into_iter().for_each(|it| self.to_log.send(Job::PeersHead(it)));
             self.to_log.send(Job::Append(deeds));
         }
         self.answer_deciders(now, node);

@@ -27,6 +27,9 @@ pub struct Entry {
     pub node: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub site: Option<String>,
+    /// At a cut, the other node's head as last heard. Its root cannot take that back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_head: Option<String>,
     #[serde(flatten)]
     pub event: Event,
     #[serde(default, skip_serializing_if = "String::is_empty")]
@@ -69,6 +72,7 @@ pub(super) fn encode(
     at: &mut Anchor,
     identity: &Identity,
     site: Option<String>,
+    peers_head: Option<Hash>,
     event: Event,
 ) -> String {
     let (volume, node) = (identity.volume.clone(), identity.node.clone());
@@ -81,6 +85,7 @@ pub(super) fn encode(
         volume,
         node,
         site,
+        peer_head: peers_head.filter(|_| event.name == "cut").map(hex::encode),
         event,
         hash: String::new(),
     };

@@ -27,8 +27,7 @@ use twinvol_host::directory::Directory;
 use twinvol_mirror::{Act, Anchor, Logged, Witness};
 
 use self::chain::{Chain, Line, Unseen};
-use self::entry::Entry;
-pub use self::entry::Event;
+pub use self::entry::{Entry, Event};
 
 pub(crate) type Hash = [u8; 32];
 
@@ -104,7 +103,7 @@ impl Audit {
         path: &Path,
         witness: Option<Witness>,
         pin: Option<Hash>,
-        keeps: impl Fn(&Event) -> bool,
+        mut keeps: impl FnMut(&Entry) -> bool,
     ) -> io::Result<Audit> {
         let mut logged = Logged::default();
         let mut audit = Audit { checked_against_store: witness.is_some(), ..Audit::default() };
@@ -151,7 +150,7 @@ impl Audit {
                 }
                 entry.event.take_into(&mut logged);
                 audit.count += 1;
-                audit.entries.extend(keeps(&entry.event).then_some(entry));
+                audit.entries.extend(keeps(&entry).then_some(entry));
             }
             (end, audit.torn_bytes) = (chain.at, length - chain.at.bytes);
         }

@@ -17,6 +17,7 @@ use twinvol_host::system::on_call::OnCall;
 use twinvol_host::units;
 use twinvol_mirror::{Act, Anchor, Deed, Identity, Logged};
 
+use super::Hash;
 use super::chain::{Chain, Line, MAX_UNSYNCED_BYTES, Unseen};
 use super::entry::{self, Event, SEAL_BYTES};
 
@@ -42,6 +43,8 @@ pub enum Job {
     /// be in the log already, anywhere past it.
     Rewind(Anchor),
     Site(Option<String>),
+    /// The latest that the peer has told of.
+    PeersHead(Hash),
 }
 
 pub enum Progress {
@@ -73,6 +76,7 @@ fn run(log: &mut Log, job: Job, input: &Receiver<Job>, report: impl Fn(Progress)
             match job {
                 Job::Append(more) => deeds.extend(more),
                 Job::Site(site) => log.site = site,
+                Job::PeersHead(head) => log.peers_head = Some(head),
                 Job::Rewind(anchor) => {
                     // This is the old store's last chance, and the last check against its anchor.
                     match log.write(&std::mem::take(&mut deeds), true) {
@@ -107,6 +111,7 @@ pub struct Log {
     pub path: PathBuf,
     pub identity: Identity,
     pub site: Option<String>,
+    peers_head: Option<Hash>,
     pub anchor: Anchor,
     /// Its length at the clean stop before this run, until it has been checked against that.
     pub ended_at: Option<u64>,
@@ -115,7 +120,8 @@ pub struct Log {
 
 impl Log {
     pub fn new(path: PathBuf, identity: Identity, anchor: Anchor) -> Log {
-        Log { path, identity, site: None, anchor, ended_at: None, decisions: Decisions::default() }
+        let (site, peers_head, ended_at, decisions) = Default::default();
+        Log { path, identity, site, peers_head, anchor, ended_at, decisions }
     }
 
     /// Sees to it that each of `deeds`, all that there are since the anchor, is in the log once.
@@ -177,8 +183,16 @@ impl Log {
             }
             let mut unsynced_from = synced_bytes;
             for event in finding.into_iter().chain(unseen.into_news(logged)) {
-                let (line_start, line) =
-                    (at.bytes, entry::encode(&mut at, &self.identity, self.site.clone(), event));
+                let (line_start, line) = (
+                    at.bytes,
+                    entry::encode(
+                        &mut at,
+                        &self.identity,
+                        self.site.clone(),
+                        self.peers_head,
+                        event,
+                    ),
+                );
                 if at.bytes - unsynced_from > MAX_UNSYNCED_BYTES {
                     file.sync_data()?;
                     unsynced_from = line_start;

@@ -65,6 +65,9 @@ pub(crate) struct Pulse {
     /// The sender's memo is late, and may come to name a write that no disk has a digest of.
     #[n(18)]
     pub(crate) memo_is_out: Option<bool>,
+    /// How far the sender's audit log is synced. The receiver's log keeps that, out of its root's reach.
+    #[n(19)]
+    pub(crate) log_head: Option<minicbor::bytes::ByteArray<32>>,
 }
 
 /// It is answered at once, with a heartbeat.

@@ -3,6 +3,7 @@
 mod archive;
 mod case;
 mod ending;
+mod heads;
 mod matters;
 
 use std::collections::BTreeSet;
@@ -17,9 +18,10 @@ use twinvol_mirror::Witness;
 
 pub use self::archive::Archive;
 pub use self::case::{Case, Kind, Standing, Step};
+use self::heads::Heads;
 use super::remote::ask_within;
 use super::survey::Pair;
-use crate::audit::{Audit, Event};
+use crate::audit::{Audit, Entry, Event};
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 
@@ -100,6 +102,21 @@ impl FleetAudit {
 }
 
 fn of_pair(pair: &Pair, archive: &Archive, key: &SecretKey) -> FleetAudit {
+    // The log that is fetched second may name a head that the first has gained since. So only a head that is
+    // still lacking at a second look is a fault.
+    match look(pair, archive, key, &[]) {
+        (audit, lacking) if lacking.is_empty() => audit,
+        (_, lacking) => look(pair, archive, key, &lacking).0,
+    }
+}
+
+/// Also returns the faults of [`Heads`], which become cases only if they are among `seen`.
+fn look(
+    pair: &Pair,
+    archive: &Archive,
+    key: &SecretKey,
+    seen: &[String],
+) -> (FleetAudit, Vec<String>) {
     let mut audit = FleetAudit::default();
     let mut missing = Vec::from_iter(pair.gaps());
     let mut witnesses = Vec::new();
@@ -111,12 +128,12 @@ fn of_pair(pair: &Pair, archive: &Archive, key: &SecretKey) -> FleetAudit {
             Err(error) => missing.push(format!("{node}: {error:#}")),
         }
     }
-    if let Err(error) = examine(pair, archive, &witnesses, &mut audit) {
-        missing.push(format!("{error:#}"));
-    }
+    let lacking = examine(pair, archive, &witnesses, seen, &mut audit)
+        .inspect_err(|error| missing.push(format!("{error:#}")))
+        .unwrap_or_default();
     let case = |text: &String| Case::found(&pair.pair, Kind::Missing, Standing::Open, text);
     audit.cases.extend(missing.iter().map(case));
-    audit
+    (audit, lacking)
 }
 
 fn fetch(
@@ -141,15 +158,19 @@ fn examine(
     pair: &Pair,
     archive: &Archive,
     witnesses: &[(String, Witness)],
+    seen: &[String],
     found: &mut FleetAudit,
-) -> Result<()> {
-    let (mut logs, mut faults) = (Vec::new(), Vec::new());
+) -> Result<Vec<String>> {
+    let (mut logs, mut faults, mut heads) = (Vec::new(), Vec::new(), Heads::default());
     for node in archive.nodes(&pair.pair)? {
         let (all, mut events) = (archive.logs(&pair.pair, &node)?, Vec::new());
         for (at, (number, path)) in all.iter().enumerate() {
             let witness = witnesses.iter().find(|it| it.0 == node && at + 1 == all.len());
-            let audit =
-                Audit::keeping(path, witness.map(|it| it.1.clone()), None, matters::has_bearing)?;
+            let keeps = |entry: &Entry| {
+                heads.see(&node, entry);
+                matters::has_bearing(&entry.event)
+            };
+            let audit = Audit::keeping(path, witness.map(|it| it.1.clone()), None, keeps)?;
             if at > 0 {
                 faults.push(format!(
                     "{node}: log {number} does not begin with the archived log {}: it was cut \
@@ -181,11 +202,13 @@ fn examine(
             );
         }
     }
+    let lacking = Vec::from_iter(witnesses.iter().filter_map(|(node, _)| heads.fault_of(node)));
+    faults.extend(lacking.iter().filter(|it| seen.contains(it)).cloned());
     let fault = |text: &String| Case::found(&pair.pair, Kind::Log, Standing::Unexplained, text);
     let (cases, unlogged) = matters::cases(pair, &logs, &archive.openings(&pair.pair)?);
     found.cases.extend(faults.iter().map(fault).chain(cases));
     close_accepted(&pair.pair, &mut found.cases, archive)?;
-    archive.remember(&pair.pair, &unlogged)
+    archive.remember(&pair.pair, &unlogged).map(|()| lacking)
 }
 
 fn close_accepted(pair: &str, cases: &mut [Case], archive: &Archive) -> Result<()> {
