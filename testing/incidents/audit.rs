@@ -428,6 +428,22 @@ fn restart_with_the_memo_alone(pair: &Servers) -> Value {
     settled(&pair.a)
 }
 
+#[test]
+fn a_fleet_set_that_fails_leaves_the_file_as_it_was() {
+    let (fleet, pair) = (Fleet::new(), Servers::start(depot()));
+    let dir = text(&pair.a.settings.dir);
+    pair.a.run("set", &[&format!("admin={}", twinvol_rig::unused_address())]).ok();
+    tool(BINARY, &["operator", "add", dir, "kim", &fleet.key]);
+    fleet.append(&fleet.run(&["line", dir, "--pair", "york"]).ok());
+    fill_the_memo(&pair);
+    let file = || fs::read_to_string(pair.a.settings.dir.join("twinvol.toml")).unwrap();
+    let before = file();
+    let (_, steps) = fleet.json(&["set", "--all", "hold_grace=7s", "--yes"]);
+    assert!(steps.as_array().unwrap().iter().all(|it| it["outcome"] == "failed"), "{steps}");
+    assert_mentions(&steps.to_string(), NO_ROOM);
+    assert_eq!(file(), before);
+}
+
 /// K33. A revocation must not wait, so it is not refused. Only who asked for it is lost.
 #[test]
 fn a_change_of_keys_that_nothing_could_record_is_logged_at_the_next_start() {
