@@ -438,7 +438,8 @@ fn a_fleet_set_that_fails_leaves_the_file_as_it_was() {
     fill_the_memo(&pair);
     let file = || fs::read_to_string(pair.a.settings.dir.join("twinvol.toml")).unwrap();
     let before = file();
-    let (_, steps) = fleet.json(&["set", "--all", "hold_grace=7s", "--yes"]);
+    let words = ["set", "--all", "hold_grace=7s", "--yes", "--json", "--timeout", "30s"];
+    let steps: Value = serde_json::from_str(&fleet.run_beside(&pair.a, &words).stdout).unwrap();
     assert!(steps.as_array().unwrap().iter().all(|it| it["outcome"] == "failed"), "{steps}");
     assert_mentions(&steps.to_string(), NO_ROOM);
     assert_eq!(file(), before);
