@@ -274,7 +274,13 @@ impl Versions {
     /// At a meeting. True if this node has given up some numbers, so that its hello is void.
     pub(crate) fn leave_reused_numbers(&mut self, peer: &Evidence) -> bool {
         let has_renamed = self.check_unsent_against_peer(peer);
-        if let Some(write) = self.disputed(&self.evidence(), peer) {
+        let ours = self.evidence();
+        if let Some(write) = self.disputed(&ours, peer) {
+            // Without digests to compare, it may be that only the data disk has gone back.
+            let trails = ours.trail(write.generation).zip(peer.trail(write.generation));
+            if trails.and_then(|(ours, theirs)| ours.agrees(theirs, write.count)) == Some(false) {
+                self.memo_mut().report_second_life(write);
+            }
             if self.memo().disk_is_out() {
                 return self.rename_watermark(write) || has_renamed;
             }

@@ -1368,3 +1368,30 @@ fn the_pins_for_a_peer_that_is_told_of_each_write_raise_no_loss_as_they_roll_ove
         assert_eq!(pair.read(A, 1), sale);
     }
 }
+
+/// Q213. Nobody has heard of the sale of the second cut, so only the restore itself shows that it may be lost.
+#[test]
+fn a_second_life_from_within_a_cut_is_a_possible_loss() {
+    let mut pair = filled_pair(5);
+    pair.separate();
+    pair.kill(B);
+    let snapshot = pair.back_up(B);
+    let live = |pair: &mut Pair, block| {
+        pair.start_in_generation(B, 7);
+        pair.write(B, 1);
+        pair.write(B, block);
+    };
+    live(&mut pair, 2);
+    pair.heal_until(State::Connected);
+    pair.write(B, 3);
+    pair.separate();
+    pair.write(B, 4);
+    pair.restore(&snapshot);
+    live(&mut pair, 5);
+    assert!(heals_into_divergence(&mut pair));
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    for status in Side::BOTH.map(|side| pair.status(side)) {
+        assert_eq!(status.losses.len() + status.possible_losses.len(), 1, "{status:?}");
+    }
+}
