@@ -1,6 +1,6 @@
 # Q70: Of two sellers, the one with the sales stops
 
-Status: fixed
+Status: fixed for tills that reach a member by TCP. For others, `sales_that_the_daemon_cannot_see` is expected to fail
 Found by: an independent tester, on installed guests, and the scenarios `frozen_in_a_cut` and `suspended_in_a_cut`.
 
 ## How it shows
