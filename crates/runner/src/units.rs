@@ -171,7 +171,7 @@ pub(crate) fn running(units: &[String]) -> Result<Vec<String>> {
     Ok(units.filter(|it| it.get("SubState") == "running").map(|it| it.id().to_owned()).collect())
 }
 
-/// A unit's process, in a tree of control groups that nothing else uses. That takes root.
+/// A unit's process, in a tree of control groups that only tests use. That takes root.
 #[cfg(test)]
 pub(crate) struct Member {
     pub(crate) unit: String,
@@ -184,8 +184,9 @@ impl Member {
     pub(crate) fn start() -> Member {
         let tree = tempfile::TempDir::with_prefix("twinvol-test-").unwrap();
         let name = tree.path().file_name().unwrap().to_str().unwrap();
-        let (unit, options) = (format!("{name}.service"), format!("none,name={name}"));
-        tool::run("mount", ["-t", "cgroup", "-o", &options, "none", tree.path().to_str().unwrap()])
+        // The kernel may keep a tree after its unmount, so all runs share one.
+        let (unit, options) = (format!("{name}.service"), "none,name=twinvol-test");
+        tool::run("mount", ["-t", "cgroup", "-o", options, "none", tree.path().to_str().unwrap()])
             .unwrap();
         let process = std::process::Command::new("sleep").arg("100").spawn().unwrap();
         fs::create_dir(tree.path().join(&unit)).unwrap();
