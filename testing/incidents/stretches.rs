@@ -243,3 +243,23 @@ fn a_spare_never_undoes_an_edit_of_the_settings() {
     assert!(pair.a.try_start().is_err());
     assert_mentions(&pair.a.log(), "twinvol.toml");
 }
+
+/// As when `fsck` has moved it to `lost+found`.
+#[test]
+fn a_store_that_lacks_a_file_is_refused_with_the_reason_and_salvaged_if_it_can_do_without() {
+    let pair = depot_with_a_map();
+    let record = Record::written(&pair.b, 0..10);
+    pair.nodes().iter().for_each(|node| node.stop());
+    for name in ["log", "map", "more-blocks"] {
+        let (path, aside) = (data_dir(&pair.b).join(name), pair.scratch().join(name));
+        std::fs::rename(&path, &aside).unwrap();
+        assert_mentions(&pair.b.run("serve", &[]).stderr, "lacks the file");
+        let image = pair.scratch().join(format!("{name}.img"));
+        let salvage = pair.b.run("export", &[text(&image), "--salvage"]);
+        match name {
+            "log" => assert_mentions(&salvage.stderr, "lacks the file"),
+            _ => record.assert_in_image(&image),
+        }
+        std::fs::rename(aside, path).unwrap();
+    }
+}
