@@ -1,5 +1,7 @@
 # One sync for a level pair
 
+The mode has been [removed](bugs/Q17-a-trailing-memo-hides-a-loss.md). Its code is [a patch](../experiments/trailing-memo.patch).
+
 ## The problem
 
 A mirrored write waits for two syncs on each node, and the second is on the boot disk. `trailing_memo` spared it by letting no write wait for the memo. Then a kill was enough to hide a
@@ -26,7 +28,7 @@ The rule on old disks comes before speed. Every phase but the level one needs th
 5. **A copy of writes in flight is unsettled if both nodes were down.** The store notes that from the meeting until the pair is level, and the copy has it in its salt.
 
 The ceiling follows all that 0.3.0 reads of a save, and that release passes a salt on unread. So none of this needs a new format.
-[The guarantees](../docs/guarantees.md#a-trailing-memo) list what is given up.
+[Q17](bugs/Q17-a-trailing-memo-hides-a-loss.md) lists what was given up.
 
 ## The options
 

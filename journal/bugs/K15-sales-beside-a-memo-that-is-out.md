@@ -13,7 +13,6 @@ A node is cut off, its memo's disk fails, and its data disk gets a snapshot.
 Only the data disk could be written, so every disk of both nodes has the same bytes in both. The node must serve in the first, and so it does in the second. No two nodes can tell them apart.
 
 The only way out is to refuse that sale, which promise 2 forbids: a system disk would stop a sound depot. Health says `MEMO_LATE` meanwhile. A disk that hangs cannot be told from one that has failed, so a longer wait than half a second only moves the edge.
-`trailing_memo` is an operator's choice of the same risk, and is off by default.
 
 ## Test
 

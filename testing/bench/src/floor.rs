@@ -16,12 +16,6 @@ use crate::yardsticks::prewrite;
 const LOG_BYTES: u64 = 1 << 30;
 const CHECKED_BLOCKS: usize = 1000;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Syncs {
-    One,
-    Two,
-}
-
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Args {
     /// For NBD clients, or on the follower for its leader
@@ -38,7 +32,7 @@ pub(crate) struct Args {
 pub(crate) fn serve(args: &Args, dir: &Path) -> Result<()> {
     let dir = prewritten(dir)?;
     let listener = TcpListener::bind(args.listen)?;
-    let _floor = Floor::start_one(&files(&dir, Syncs::Two), listener, args.follower)?;
+    let _floor = Floor::start_one(&files(&dir), listener, args.follower)?;
     std::thread::sleep(Duration::from_secs(args.seconds));
     Ok(())
 }
@@ -50,9 +44,8 @@ fn prewritten(dir: &Path) -> Result<TempDir> {
     Ok(dir)
 }
 
-fn files(dir: &TempDir, syncs: Syncs) -> Files {
-    let memo = (syncs == Syncs::Two).then(|| dir.path().join("memo"));
-    Files { log: dir.path().join("log"), memo }
+fn files(dir: &TempDir) -> Files {
+    Files { log: dir.path().join("log"), memo: Some(dir.path().join("memo")) }
 }
 
 /// Each node's pre-written files.
@@ -63,14 +56,8 @@ impl Disks {
         Ok(Disks([prewritten(a)?, prewritten(b)?]))
     }
 
-    pub(crate) fn run(
-        &self,
-        spec: &Spec,
-        time: Duration,
-        syncs: Syncs,
-        is_alone: bool,
-    ) -> Result<Record> {
-        let [leader, follower] = self.0.each_ref().map(|dir| files(dir, syncs));
+    pub(crate) fn run(&self, spec: &Spec, time: Duration, is_alone: bool) -> Result<Record> {
+        let [leader, follower] = self.0.each_ref().map(files);
         let floor = Floor::start(&leader, (!is_alone).then_some(&follower))?;
         let endpoint = Endpoint::at(Address::Tcp(floor.address.to_string()).export(""));
         let record = spec.run_for(&endpoint, time)?;
@@ -95,8 +82,8 @@ mod tests {
             prewrite(&dir.path().join("memo"), 1 << 20);
         }
         let (disks, spec) = (Disks(dirs), Spec::saturating().at_most(2000).remembered());
-        for (syncs, is_alone) in [(Syncs::One, false), (Syncs::Two, false), (Syncs::Two, true)] {
-            assert_eq!(disks.run(&spec, Duration::MAX, syncs, is_alone).unwrap().count(), 2000);
+        for is_alone in [false, true] {
+            assert_eq!(disks.run(&spec, Duration::MAX, is_alone).unwrap().count(), 2000);
         }
     }
 }

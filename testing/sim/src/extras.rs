@@ -27,8 +27,6 @@ pub enum Extra {
     BadReads,
     /// A bad stretch of up to 1 MiB strikes each disk once, in any file. Every other seed has snapshots.
     Stretches,
-    /// Both nodes have `trailing_memo` on.
-    TrailingMemo,
     /// A follower asks for the lead after a write or two.
     Leads,
     /// Faults strike while a replica is ahead of its source.

@@ -202,6 +202,11 @@ pub fn render(report: &Report) -> String {
     if report.memo_shares_disk {
         row("memo", &wrap(ONE_DISK));
     }
+    if report.ignores_trailing_memo {
+        let advice =
+            "`trailing_memo` does nothing. Remove it with `twinvol set DIR trailing_memo=`.";
+        row("settings", &wrap(advice));
+    }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
         let meaning =

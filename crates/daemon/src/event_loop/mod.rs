@@ -428,7 +428,7 @@ impl EventLoop {
             Effect::Disk { id, op } => self.disk.queue(now, id, op),
             Effect::Send { link, lane, parts } => self.link.queue(link, lane, parts),
             Effect::DropLink(link) => self.link.reset(now, link),
-            Effect::SaveMemo { id, bytes, kind } => self.memo.save(id, bytes, kind),
+            Effect::SaveMemo { id, bytes } => self.memo.save(id, bytes),
             Effect::Opened { client, result } => self.clients.answer_opening(now, client, result),
             Effect::DisconnectClients => self.clients.disconnect_from_volume(now),
             Effect::Disconnect(client) => self.clients.disconnect(now, client),

@@ -48,7 +48,7 @@ impl EventLoop {
         findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
         findings.extend(self.link.round_trip().and_then(health::of_round_trip));
         findings.extend(self.observers.findings(now));
-        let has_own_wait = !self.disk.memo_shares_disk && self.settings.trailing_memo != Some(true);
+        let has_own_wait = !self.disk.memo_shares_disk;
         findings.extend(self.memo.finding(&self.disk.syncs.took).filter(|_| has_own_wait));
         if self.disk.uses_displaced_files() {
             findings.push(health::DISK_DISPLACED.finding(DISPLACED));
@@ -102,6 +102,7 @@ impl EventLoop {
             service: self.service.status(),
             backup: None,
             memo_shares_disk: self.disk.memo_shares_disk,
+            ignores_trailing_memo: self.settings.trailing_memo == Some(true),
             audit: self.observers.audit_report(&self.node),
             requests: self.clients.requests.clone(),
             syncs: self.disk.syncs.took.clone(),

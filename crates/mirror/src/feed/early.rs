@@ -48,7 +48,7 @@ impl Naming {
             self.saves.push_back((place, versions.store().durable(), versions.save_for(None)));
         }
         let is_named = |&mut (_, commit, save): &mut (_, _, SaveId)| {
-            versions.durability().is_vouched_for(commit, save.into())
+            versions.durability().is_vouched_for(commit, save)
         };
         let (place, ..) = std::iter::from_fn(|| self.saves.pop_front_if(is_named)).last()?;
         self.told = place;

@@ -1,13 +1,11 @@
 //! Up to where writes, and all else that relies on a commit, may be answered.
 
-use std::time::Duration;
-
 use twinvol_history::WriteNumber;
 use twinvol_store::Ticket;
 
 use super::state::Log;
 use crate::api::SaveId;
-use crate::durability::{Durability, Logged, Need};
+use crate::durability::{Durability, Logged};
 
 impl Log {
     /// No start drops that commit. Ask this before saying anything that relies on it.
@@ -27,9 +25,7 @@ impl Log {
 
     /// The open batch has gained a write.
     pub(crate) fn logged(&mut self, write: Logged) {
-        let may_trail = self.settings.trailing_memo && self.saving.peer_allows_trailing;
-        let is_exact = matches!(write, Logged::Level(_)) && !may_trail;
-        self.saving.logged(self.ticket(), if is_exact { Logged::Fed } else { write });
+        self.saving.logged(self.ticket(), write);
     }
 
     /// The driver's next copy of the memo names this write, whichever note that has.
@@ -46,31 +42,6 @@ impl Log {
     /// That of a write in a feed makes no difference.
     pub(crate) fn save_for(&mut self, commit: Option<Ticket>) -> SaveId {
         self.saving.save_for(commit)
-    }
-
-    /// The same for mirrored writes, which a fresh memo may spare the sync.
-    pub(crate) fn need_for_mirrored(&mut self, commit: Option<Ticket>) -> Need {
-        self.saving.fresh_need(self.now).unwrap_or_else(|| self.save_for(commit).into())
-    }
-
-    /// A mirrored write of that commit has just been acknowledged.
-    pub(crate) fn name_mirrored(&mut self, commit: Ticket, logged_at: Duration) {
-        self.saving.name_mirrored(commit, logged_at);
-    }
-
-    /// At a start.
-    pub(crate) fn found_memo(&mut self, has_ceiling: bool) {
-        self.saving.was_trailing = has_ceiling;
-    }
-
-    /// It does now, or did at the last crash.
-    pub(crate) fn memo_trails(&self) -> bool {
-        self.settings.trailing_memo || self.saving.was_trailing
-    }
-
-    /// At each meeting.
-    pub(crate) fn allow_trailing(&mut self, is_allowed: bool) {
-        self.saving.peer_allows_trailing = is_allowed;
     }
 
     /// No save covers the writes so far, since some may now be dropped.

@@ -5,7 +5,7 @@ use twinvol_memo::{Key, Sealed};
 use twinvol_store::{Record, Ticket};
 
 use super::state::Log;
-use crate::api::{Entropy, SaveId, SaveKind};
+use crate::api::{Entropy, SaveId};
 use crate::durability::Save;
 use crate::notes::{KEY, OUTAGE, OWN_SAVES};
 
@@ -120,10 +120,8 @@ impl Log {
         if drops_stranded {
             self.saving.stranded.clear();
         }
-        let save = self.saving.hand_over(self.now, durable)?;
-        if save.kind != SaveKind::Written {
-            self.naming.handed_over(save.id, durable, self.durability().memo_is_late());
-        }
+        let save = self.saving.hand_over(durable)?;
+        self.naming.handed_over(save.id, durable, self.durability().memo_is_late());
         Some(save)
     }
 

@@ -45,16 +45,13 @@ pub(crate) struct Log {
 /// Its part of the [`Config`].
 #[derive(Clone, Copy)]
 pub(super) struct Settings {
-    pub(super) trailing_memo: bool,
     pub(super) carried_bytes_per_day: u64,
     pub(super) disk_timeout: Duration,
 }
 
 impl From<&Config> for Settings {
-    fn from(
-        &Config { trailing_memo, carried_bytes_per_day, disk_timeout, .. }: &Config,
-    ) -> Settings {
-        Settings { trailing_memo, carried_bytes_per_day, disk_timeout }
+    fn from(&Config { carried_bytes_per_day, disk_timeout, .. }: &Config) -> Settings {
+        Settings { carried_bytes_per_day, disk_timeout }
     }
 }
 
@@ -95,10 +92,6 @@ impl Log {
     }
 
     pub(crate) fn retune(&mut self, new: &Config) {
-        // No write may go by a memo that was fresh under the old setting.
-        if new.trailing_memo != self.settings.trailing_memo {
-            self.uncover();
-        }
         self.settings = new.into();
     }
 

@@ -60,7 +60,6 @@ fn hello() -> Hello {
             sent: tip(111),
             unsure: tip(117),
             was_down: true,
-            trails: Some(true),
         },
         retries: RetriesPart {
             made_again: Some((generation(38).id, vec![39])),

@@ -53,9 +53,7 @@ pub(super) struct MemoPart {
     #[n(14)]
     #[cbor(default)]
     pub(super) was_down: bool,
-    /// Whether its memo trails, or did at its last crash. Earlier releases do not say.
-    #[n(15)]
-    pub(super) trails: Option<bool>,
+    // Tag 15 let the peer's memo trail. A build that has that mode keeps an exact memo without it.
 }
 
 impl MemoPart {
@@ -80,7 +78,6 @@ impl MemoPart {
             sent: versions.memo().sent().clone(),
             unsure: versions.memo().unsure().clone(),
             was_down: false,
-            trails: Some(versions.memo_trails()),
         }
     }
 

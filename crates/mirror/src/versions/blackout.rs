@@ -19,16 +19,6 @@ impl Listing {
 }
 
 impl Versions {
-    /// For the hello.
-    pub(crate) fn memo_trails(&self) -> bool {
-        self.log.memo_trails()
-    }
-
-    /// At a meeting. An earlier release does not say whether its memo trails, and gets an exact one.
-    pub(crate) fn hear_whether_memo_trails(&mut self, peers: Option<bool>) {
-        self.log.allow_trailing(peers.is_some());
-    }
-
     /// At a meeting.
     pub(crate) fn hear_of_downtime(&mut self, was_either_down: bool) {
         // After an `accept`, a node no longer counts as down, but its writes are as doubtful as before.

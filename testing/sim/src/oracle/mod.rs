@@ -232,7 +232,6 @@ pub(crate) struct Oracle {
     nodes: [Watched; 2],
     holds: [holds::Holds; 2],
     memo_outages: [knowledge::Outage; 2],
-    trailing: [knowledge::Trailing; 2],
     /// See [`World::allow_possible_loss`](crate::World::allow_possible_loss).
     pub(crate) allows_possible_loss: bool,
     link: Link,
@@ -307,7 +306,6 @@ impl Oracle {
             nodes: [new(), new()],
             holds: Default::default(),
             memo_outages: Default::default(),
-            trailing: Default::default(),
             allows_possible_loss: false,
             link: Link::default(),
             since_level: SinceLevel::default(),

@@ -346,7 +346,6 @@ fn plan(Recipe { kind, extras }: Recipe, seed: u64, trace: bool, records: bool) 
         setup.config.patience = short.patience / part;
         setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
     }
-    setup.config.trailing_memo |= has(Extra::TrailingMemo);
     if has(Extra::Leads) {
         (setup.config.lead_after_writes, setup.config.lead_after) = (1 + seed % 2, Duration::ZERO);
     }

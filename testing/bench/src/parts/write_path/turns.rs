@@ -8,7 +8,7 @@ use twinvol_rig::nbd::Client;
 use twinvol_rig::{Node, Side, tied_command, within};
 
 use super::{Args, Case, cost};
-use crate::floor::{self, Syncs};
+use crate::floor;
 use crate::lived_in;
 use crate::load::{Endpoint, Pattern, Record, Spec, check};
 use crate::report::Measure::{self, Higher, Lower};
@@ -103,13 +103,6 @@ impl Turns<'_> {
         }
     }
 
-    /// Only a level pair with `trailing_memo` gets by with one.
-    fn syncs(&self) -> Syncs {
-        let trails = |toml: &String| toml.replace(' ', "").contains("trailing_memo=true");
-        let is_one = self.row != SEPARATED && self.subject.config.iter().any(trails);
-        if is_one { Syncs::One } else { Syncs::Two }
-    }
-
     fn run(&self, spec: &Spec, report: &mut Report) -> Result<()> {
         let (row, subject, (turns, time)) = (self.row, self.subject, self.turns());
         let depot = match self.is_closed_loop() {
@@ -130,7 +123,7 @@ impl Turns<'_> {
         let turn = |_| {
             // First, since the pair may go on sweeping after its turn.
             let time_on_floor = time.min(MOST_ON_FLOOR);
-            let least = floor.run(&spec, time_on_floor, self.syncs(), row == SEPARATED)?;
+            let least = floor.run(&spec, time_on_floor, row == SEPARATED)?;
             let load = || spec.run_for(&Endpoint::volume_of(pair.node(side)), time);
             let (record, costs) = cost::of(pair, load)?;
             let copies = if subject.dirs[0] == subject.dirs[1] { 2 } else { 1 };

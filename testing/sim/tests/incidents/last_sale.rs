@@ -1,4 +1,4 @@
-//! T106. With `trailing_memo`, in a level pair, a reply needs only a fresh memo.
+//! T106. No fault at the end of a burst hides its last sale.
 
 use std::time::Duration;
 
@@ -19,9 +19,7 @@ fn idle(setup: Setup) -> Pair {
 }
 
 fn usual(seed: u64) -> Setup {
-    let mut setup = Setup::new(seed, Layout::dense(32));
-    setup.config.trailing_memo = true;
-    setup
+    Setup::new(seed, Layout::dense(32))
 }
 
 fn in_burst(setup: Setup, seller: Side) -> Pair {
@@ -43,59 +41,12 @@ fn alarms(pair: &Pair) -> usize {
 }
 
 #[test]
-fn a_burst_waits_for_no_sync_of_the_memo_until_that_is_stale() {
-    for (seed, (seller, struck)) in (0..).zip(CASES) {
-        let mut pair = in_burst(usual(seed), seller);
-        pair.hang_memos_syncs(struck, true);
-        let began = pair.now();
-        (0..20).for_each(|_| _ = pair.write(seller, 1));
-        assert!(pair.now() < began + millis(100), "seed {seed}");
-        pair.run_for(millis(250));
-        let sale = pair.begin_write(seller, 1);
-        pair.run_for(millis(50));
-        assert!(pair.take_outcome(sale).is_none(), "seed {seed}");
-    }
-}
-
-#[test]
 fn a_kill_in_a_burst_hides_no_rollback() {
     for (seed, (seller, struck)) in (0..20).zip(CASES.into_iter().cycle()) {
         let mut pair = in_burst(usual(seed), seller);
         let backup = pair.back_up(struck);
         pair.write(seller, 1);
         pair.kill(struck);
-        assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}");
-    }
-}
-
-#[test]
-fn no_power_loss_hides_a_snapshot_from_250_ms_before_a_sale() {
-    for gap in [1, 20, 90, 130, 240, 260] {
-        for (seed, (seller, struck)) in (gap..).zip(CASES) {
-            let mut pair = in_burst(usual(seed), seller);
-            let (backup, taken) = (pair.back_up(struck), pair.now());
-            loop {
-                pair.run_for(millis(gap));
-                let is_last = pair.now() >= taken + millis(250);
-                pair.write(seller, 1);
-                if is_last {
-                    break;
-                }
-            }
-            pair.lose_power(struck);
-            assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}, gaps of {gap} ms");
-        }
-    }
-}
-
-#[test]
-fn no_power_loss_hides_a_rollback_once_the_memo_has_caught_up() {
-    for (seed, (seller, struck)) in (0..).zip(CASES) {
-        let mut pair = in_burst(usual(seed), seller);
-        let backup = pair.back_up(struck);
-        pair.write(seller, 1);
-        pair.run_for(millis(110));
-        pair.lose_power(struck);
         assert!(is_found_out(&mut pair, struck, &backup), "seed {seed}");
     }
 }
@@ -131,14 +82,12 @@ fn copies_after(setup: Setup, seller: Side, steps: u64, down: &[Side], first: Si
 
 #[test]
 fn a_blackout_at_any_step_needs_no_operator_and_marks_its_copy() {
-    for (trails, is_blackout) in [(true, true), (true, false), (false, true)] {
+    for is_blackout in [true, false] {
         let cases = (0..24).flat_map(|steps| CASES.map(|case| (steps, case)));
         let copies = Vec::from_iter(cases.flat_map(|(steps, (seller, first))| {
-            let mut setup = usual(steps);
-            setup.config.trailing_memo = trails;
             let down = if is_blackout { &Side::BOTH[..] } else { &[seller] };
             let first = if is_blackout { first } else { seller.peer() };
-            copies_after(setup, seller, steps, down, first)
+            copies_after(usual(steps), seller, steps, down, first)
         }));
         assert!(!copies.is_empty() && copies.iter().all(|&it| it));
     }
@@ -176,29 +125,25 @@ fn in_a_cut_no_flipped_bit_drops_the_last_sale_unreported() {
     }
 }
 
-/// In how many of 16 runs the oracle objects, with the exact memo and with the trailing one.
-fn objections(run: fn(&mut Pair, Side, Side)) -> [usize; 2] {
-    [false, true].map(|trails| {
-        let objects = |&(seed, (seller, struck)): &(u64, (Side, Side))| {
-            let mut setup = usual(seed);
-            (setup.config.trailing_memo, setup.config.store.paging) = (trails, Default::default());
-            let play = || run(&mut in_burst(setup, seller), seller, struck);
-            let failures = twinvol_sim::failure::judge(play).1;
-            failures.first().inspect(|it| println!("{trails}: {}", it.kind)).is_some()
-        };
-        (0..16).zip(CASES.into_iter().cycle()).filter(objects).count()
-    })
+/// The oracle must not object in any of 16 runs.
+fn holds(run: fn(&mut Pair, Side, Side)) {
+    for (seed, (seller, struck)) in (0..16).zip(CASES.into_iter().cycle()) {
+        let mut setup = usual(seed);
+        setup.config.store.paging = Default::default();
+        let play = || run(&mut in_burst(setup, seller), seller, struck);
+        let failures = twinvol_sim::failure::judge(play).1;
+        assert!(failures.is_empty(), "seed {seed}: {}", failures[0].kind);
+    }
 }
 
 #[test]
-fn the_limit_a_data_disk_goes_back_to_the_last_moment_before_a_power_loss() {
-    let [exact, fresh] = objections(|pair, seller, struck| {
+fn a_data_disk_that_goes_back_to_the_last_moment_before_a_power_loss_is_found_out() {
+    holds(|pair, seller, struck| {
         let backup = pair.back_up(struck);
         pair.write(seller, 1);
         pair.lose_power(struck);
         assert!(is_found_out(pair, struck, &backup), "it is not found out");
     });
-    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
 }
 
 /// Flips a bit in so many `blocks` of the last sale, which has two, after a power loss and a cut.
@@ -218,45 +163,24 @@ fn damage_last_sale(pair: &mut Pair, seller: Side, struck: Side, blocks: usize) 
 }
 
 #[test]
-fn one_damaged_block_in_the_last_commit_does_not_drop_it() {
-    assert_eq!(
-        objections(|pair, seller, struck| damage_last_sale(pair, seller, struck, 1)),
-        [0; 2]
-    );
+fn one_or_two_damaged_blocks_in_the_last_commit_do_not_drop_it() {
+    holds(|pair, seller, struck| damage_last_sale(pair, seller, struck, 1));
+    holds(|pair, seller, struck| damage_last_sale(pair, seller, struck, 2));
 }
 
 #[test]
-fn the_limit_two_blocks_of_the_last_commit_are_damaged_after_a_power_loss() {
-    let [exact, fresh] =
-        objections(|pair, seller, struck| damage_last_sale(pair, seller, struck, 2));
-    assert!(exact == 0 && fresh > 0, "{exact}, {fresh}");
-}
-
-#[test]
-fn the_limit_a_machine_that_goes_back_just_before_a_blackout_leaves_an_unsettled_copy() {
-    let set_aside = [false, true].map(|trails| {
-        let is_set_aside = |&(seed, (seller, struck)): &(u64, (Side, Side))| {
-            let mut setup = usual(seed);
-            setup.config.trailing_memo = trails;
-            let mut pair = in_burst(setup, seller);
-            let backup = pair.back_up(struck);
-            let sale = pair.write(seller, 1);
-            Side::BOTH.into_iter().for_each(|side| pair.lose_power(side));
-            pair.set_memo_goes_too(true);
-            is_found_out(&mut pair, struck, &backup);
-            pair.start(struck.peer());
-            pair.write(struck, 2);
-            pair.heal_link();
-            pair.run_for(millis(3000));
-            if pair.both_are(State::Diverged) {
-                return false;
-            }
-            assert!(crate::is_set_aside(&mut pair, struck.peer(), 1, sale), "seed {seed}");
-            let mut copies = Side::BOTH.into_iter().flat_map(|it| pair.status(it).doubt_copies);
-            assert!(copies.all(|it| it.may_hold_sales), "seed {seed}");
-            true
-        };
-        (0..16).zip(CASES.into_iter().cycle()).filter(is_set_aside).count()
-    });
-    assert!(set_aside[0] == 0 && set_aside[1] > 0, "{set_aside:?}");
+fn a_machine_that_goes_back_just_before_a_blackout_and_sells_makes_a_divergence() {
+    for (seed, (seller, struck)) in (0..16).zip(CASES.into_iter().cycle()) {
+        let mut pair = in_burst(usual(seed), seller);
+        let backup = pair.back_up(struck);
+        pair.write(seller, 1);
+        Side::BOTH.into_iter().for_each(|side| pair.lose_power(side));
+        pair.set_memo_goes_too(true);
+        is_found_out(&mut pair, struck, &backup);
+        pair.start(struck.peer());
+        pair.write(struck, 2);
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        assert!(pair.both_are(State::Diverged), "seed {seed}");
+    }
 }
