@@ -17,7 +17,8 @@ The rejected options were not built, so they have no figures.
 | What the mark holds | A hash of each change, under the base's id and the loser's name | A name alone cannot say what is left after SQL that was made before the loser's last sale. Without the base, an equal change in a later divergence would be dropped |
 | Where PostgreSQL keeps it | In the comment of a view | A new table stops a subscriber to all tables, and a dump by a user who may not read it |
 
-With ten million rows, the SQL for one new row and one update now takes 0.09 s in SQLite. That is a single run on a busy machine.
+With ten million rows, the SQL for one new row and one update now takes 0.09 s in SQLite. With five million rows in PostgreSQL, `recover` took 56 s for 225,000 changes, and their SQL 52 s.
+These are single runs on an overloaded machine.
 
 ## Wrong guesses
 

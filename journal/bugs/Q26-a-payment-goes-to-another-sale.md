@@ -1,6 +1,6 @@
 # Q26: `recover`'s SQL ties a row to another sale, or another large object
 
-Status: fixed
+Status: fixed for rowids and large objects; open for keys that the application gives out twice
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -19,7 +19,7 @@ Suspecting every updated parent would hold back all the sales of a till whose ro
 
 ## Test
 
-`a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`, `a_row_that_names_a_new_large_object_gets_no_sql`
+`a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`, `a_row_that_names_a_new_large_object_gets_no_sql`. `a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number` is expected to fail.
 
 ## Cost
 

@@ -1318,3 +1318,16 @@ fn postgres_checks_tables_whose_names_and_keys_are_like_its_own() {
     )
     .assert_applies_exactly("SELECT * FROM point; SELECT * FROM line ORDER BY part;");
 }
+
+/// Q26, still open: only SQLite's own rowids are suspected.
+#[test]
+#[should_panic(expected = "the payment is booked on another sale")]
+fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INT PRIMARY KEY, place); INSERT INTO sales VALUES (1, 'hull'), (2, 'york');
+        CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT REFERENCES sales);",
+        "INSERT INTO paid VALUES ('for york', 2);",
+        "DELETE FROM sales WHERE id = 2; INSERT INTO sales SELECT max(id) + 1, 'leeds' FROM sales;",
+    );
+    assert_eq!(split.recover().conflicts, 1, "the payment is booked on another sale");
+}

@@ -8,6 +8,7 @@
 //! | `depot` | The pair, its faults, and what the operator does |
 //! | `office` | The service on one server: a `mount`, the `databases`, and the clerks |
 //! | `ledger` | Every sale that a database confirmed, and where it must be found |
+//! | `bookings`, `oddities` | What each side does for `recover` to list |
 //! | `inspection` | Recovers and checks an image, and lists its sales |
 //! | `score` | The promises, and how they fared |
 
