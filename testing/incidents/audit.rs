@@ -656,6 +656,19 @@ fn entries_cannot_be_added_unseen_after_a_clean_stop() {
     wait_until("the log records it", || faults().contains("records that the log was found"));
 }
 
+/// Q62.
+#[test]
+fn an_entry_that_is_added_under_a_running_daemon_is_found_with_its_next_one() {
+    let pair = depot().start();
+    pair.b.stop();
+    pair.a.wait_for("separated");
+    wait_until("the log is synced", || pair.a.status()["audit"]["waiting"] == 0);
+    append_entry(&pair.a, &json!({ "event": "accept", "asker": null }));
+    pair.a.run("set", &["reserve=5%"]).ok();
+    wait_for_problem(&pair.a, "twinvol audit");
+    assert_eq!(pair.a.run("audit", &["--quiet"]).code, Some(1));
+}
+
 /// Release 0.1.0 wrote these files. Its log could not be written while the other node resolved and released.
 #[test]
 fn decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo() {

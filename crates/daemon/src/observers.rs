@@ -99,7 +99,7 @@ impl Observers {
                         if has_stopped { self.unsynced == 0 } else { grave },
                     );
                     if broken {
-                        log!("WARNING: the audit log was cut short, replaced or removed");
+                        log!("WARNING: the audit log was cut short, added to, replaced or removed");
                     }
                     // The system's log is often shipped elsewhere, and a hash kept there can
                     // later be given to `twinvol audit --pin`.
@@ -225,8 +225,9 @@ impl Observers {
             ))
         });
         let broken = self.audit_was_broken.then(|| {
-            health::AUDIT_LOG_BROKEN
-                .finding("the audit log was cut short, replaced or removed; run `twinvol audit`")
+            health::AUDIT_LOG_BROKEN.finding(
+                "the audit log was cut short, added to, replaced or removed; run `twinvol audit`",
+            )
         });
         behind.into_iter().chain(broken)
     }

@@ -134,8 +134,8 @@ impl Audit {
                 };
                 if let Some(Act::Break { expected_entries, expected_head }) = entry.event.act() {
                     breaks.push(format!(
-                        "entry {} records that the log was found cut short, replaced or removed; \
-                         it should have had {expected_entries} entries, ending in {expected_head}",
+                        "entry {} records that the log was found cut short, added to, replaced or \
+                         removed; it should have had {expected_entries} entries, ending in {expected_head}",
                         entry.number
                     ));
                 }

@@ -113,7 +113,7 @@ pub struct Log {
     pub site: Option<String>,
     peers_head: Option<Hash>,
     pub anchor: Anchor,
-    /// Its length at the clean stop before this run, until it has been checked against that.
+    /// Its length after the last write, or at the clean stop before this run. What follows was added.
     pub ended_at: Option<u64>,
     decisions: Decisions,
 }
@@ -133,7 +133,6 @@ impl Log {
             OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(&self.path);
         let synced = file.map_err(Into::into).and_then(|file| self.write_to(&file, deeds, sync));
         let synced = synced.with_context(|| format!("cannot write {}", self.path.display()))?;
-        self.ended_at = None;
         self.anchor = synced.as_ref().map_or(self.anchor, |synced| synced.anchor);
         Ok(synced)
     }
@@ -176,6 +175,8 @@ impl Log {
             finding.map(|act| Event::new(&Deed { unix_millis: units::unix_millis(), act }));
         let sync = sync || finding.is_some();
         let undo_to = ours.unwrap_or(at.bytes);
+        // A write that fails may leave lines of its own.
+        self.ended_at.take_if(|_| !broken);
         let append = || -> Result<()> {
             if at.bytes > 0 && !ends_with(file, at.bytes, b"\n")? {
                 file.write_all(b"\n")?;
@@ -209,6 +210,7 @@ impl Log {
         };
         // After a failed sync a successful one proves nothing, so it is all written afresh.
         append().inspect_err(|_| drop(file.set_len(undo_to)))?;
+        self.ended_at = Some(at.bytes);
         let grave = broken || deeds.iter().any(|deed| deed.act.is_grave());
         Ok(sync.then_some(Synced { deeds: deeds.len(), anchor: at, grave, broken }))
     }
