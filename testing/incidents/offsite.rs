@@ -1,10 +1,13 @@
 //! `twinvol backup` and `restore`, with a real S3 server behind a link, and with a folder.
 
+mod pruning;
+mod sending;
+
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use twinvol_rig::{Node, Output, PATIENCE, Pair, Process, run, tied_command, wait_until};
 
 use crate::support::*;
@@ -63,6 +66,31 @@ fn list(url: &str) -> Vec<Value> {
 
 fn each<'a>(entries: &'a [Value], field: &str) -> Vec<&'a str> {
     entries.iter().map(|it| it[field].as_str().unwrap()).collect()
+}
+
+/// The backups that no other has the writes of, and that nobody has decided against.
+fn current(url: &str) -> Vec<String> {
+    let all = list(url).into_iter().filter(|it| it["current"] == true);
+    all.map(|it| it["name"].as_str().unwrap().into()).collect()
+}
+
+/// A plan, a record or a layer.
+fn load(object: &Path) -> Value {
+    serde_json::from_str(&tool("zstd", &["-dc", text(object)])).unwrap()
+}
+
+fn save(object: &Path, contents: impl ToString) {
+    let plain = object.with_extension("");
+    fs::write(&plain, contents.to_string()).unwrap();
+    tool("zstd", &["-qf", "--rm", text(&plain)]);
+}
+
+/// Makes that snapshot the volume of both nodes.
+fn go_back(pair: &Pair, snapshot: &str) {
+    pair.a.run("promote", &[snapshot, "--yes"]).ok();
+    pair.wait_for("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
 }
 
 /// Data that does not compress.

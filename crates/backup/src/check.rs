@@ -1,6 +1,6 @@
 //! Restores every backup in passing, and compares each with what the depot read. It loads each object once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
 
@@ -10,10 +10,21 @@ use crate::store::{Damaged, Store};
 use crate::sweep::{Reading, Sweep};
 use crate::{in_parallel, read};
 
-/// Why each backup that cannot be restored cannot.
-pub fn check(store: &Store, catalogue: &Catalogue) -> Result<BTreeMap<String, Damaged>> {
-    let (mut faults, mut records) = (catalogue.unreadable.clone(), BTreeMap::new());
-    for Record { plan, .. } in catalogue.records() {
+#[derive(Debug, Default)]
+pub struct Faults {
+    /// Why each backup that cannot be restored cannot.
+    pub volumes: BTreeMap<String, Damaged>,
+    /// Of the others, why each whose audit log or settings cannot be restored cannot.
+    pub files: BTreeMap<String, Damaged>,
+}
+
+pub fn check(store: &Store, catalogue: &Catalogue) -> Result<Faults> {
+    let (mut faults, mut records) = (catalogue.faults(), BTreeMap::new());
+    // The newest first, since its chain has most of the others.
+    for Record { plan, .. } in catalogue.records().into_iter().rev() {
+        if records.contains_key(&plan.name) {
+            continue;
+        }
         match catalogue.chain(&plan.name) {
             Ok(chain) => records.extend(chain.into_iter().map(|it| (&it.plan.name, it))),
             Err(damage) => drop(faults.insert(plan.name.clone(), damage)),
@@ -44,19 +55,33 @@ pub fn check(store: &Store, catalogue: &Catalogue) -> Result<BTreeMap<String, Da
     }
     damage.extend(sweep.damage);
 
-    fn pieces(record: &Record) -> impl Iterator<Item = &String> {
-        record.files.iter().flat_map(|it| &it.pieces)
+    // Of each backup: its digest, or the first damage in its chain. Each is worked out from its base's.
+    let mut found: Vec<Option<Result<Digest, &Damaged>>> = vec![None; records.len()];
+    for top in 0..records.len() {
+        for place in
+            Vec::from_iter(chain(top).take_while(|&it| found[it].is_none())).into_iter().rev()
+        {
+            let below = bases[place].and_then(|it| found[it]).unwrap_or(Ok(Digest(0)));
+            let own = damage.get(&place).map_or(below, Err);
+            found[place] = Some(own.map(|it| it.plus(gains[place])));
+        }
     }
-    let keys = Vec::from_iter(BTreeSet::from_iter(records.iter().flat_map(|it| pieces(it))));
-    let loaded = in_parallel(&keys, |key| Damaged::catch(store.load(key).map(drop)))?;
-    let loaded = HashMap::<_, _>::from_iter(keys.into_iter().zip(loaded));
-    for (place, record) in records.iter().enumerate() {
-        let digest = chain(place).map(|it| gains[it]).fold(Digest(0), Digest::plus);
-        let fault = (chain(place).find_map(|it| damage.get(&it).cloned()))
-            .or_else(|| pieces(record).find_map(|it| loaded[it].clone().err()))
-            .or_else(|| (digest != record.digest).then(read::differs));
-        faults.extend(fault.map(|it| (record.plan.name.clone(), it)));
+    let (mut files, mut sound) = (BTreeMap::new(), HashSet::new());
+    for (record, found) in records.into_iter().zip(found.into_iter().flatten()) {
+        let name = record.plan.name.clone();
+        match found {
+            _ if catalogue.pruned.contains(&name) => {}
+            Err(damage) => drop(faults.insert(name, damage.clone())),
+            Ok(digest) if digest != record.digest => drop(faults.insert(name, read::differs())),
+            Ok(_) => {
+                let new = Vec::from_iter(record.pieces().filter(|it| !sound.contains(it)));
+                let loaded = in_parallel(&new, |key| store.load_piece(key).map(drop));
+                match Damaged::catch(loaded)? {
+                    Ok(_) => sound.extend(new),
+                    Err(damage) => drop(files.insert(name, damage)),
+                }
+            }
+        }
     }
-    faults.retain(|name, _| !catalogue.pruned.contains(name));
-    Ok(faults)
+    Ok(Faults { volumes: faults, files })
 }

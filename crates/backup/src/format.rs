@@ -5,9 +5,11 @@
 //! sent/data/NAME/SHA256.zst      its packs, their sums, its Layer, and pieces of files
 //! sent/data/NAME.claims/N.json.zst   which node sends it, if that has changed or is slow; no reader needs them
 //! sent/backups/NAME.json.zst     its Record: the backup is whole
-//! kept/backups/NAME.N.json.zst   by `prune`: the same backup on another base; the highest N counts
-//! kept/data/SHA256.zst           by `prune`: merged layers
-//! kept/pruned/NAME               by `prune`: this backup is being removed
+//! kept/backups/NAME.N.json.zst   by `prune`: edition N of the same backup, on another base; the highest counts
+//! kept/data/NAME.N.WORD/SHA256.zst   by `prune`: a merged layer for that edition, from one try
+//! kept/data/SHA256.zst           the same, by a `prune` that kept no ledger
+//! kept/ledger/N.json.zst         by `prune`: its Ledger; the highest N counts
+//! kept/pruned/NAME               by `prune`: this backup is removed; for readers that know no ledger
 //! kept/lock                      by `prune`, while it runs
 //! ```
 //!
@@ -15,23 +17,21 @@
 //! decompresses to. A *pack* is runs of blocks in ascending order: the line `data FIRST COUNT` and those
 //! blocks, or the line `zero FIRST COUNT`. Its *sums* are the same with each block's [`sum`] in its place.
 
-use std::io::Read;
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use aws_lc_rs::digest::{SHA256, digest};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_history::WriteNumber;
 
-use crate::store::{Damaged, MAX_OBJECT_BYTES, SENT_DATA, Store};
+use crate::store::SENT_DATA;
 
 /// It rises only if an older release would misread a record.
 pub const VERSION: u32 = 1;
 pub const BLOCK: usize = 4096;
 pub(crate) const SUM: usize = 16;
 /// Of 16 TiB.
-const MAX_BLOCKS: u64 = 1 << 32;
+pub(crate) const MAX_BLOCKS: u64 = 1 << 32;
 
 pub(crate) const BEGUN: &str = "sent/begun";
 /// After the name of a backup's folder.
@@ -39,6 +39,7 @@ pub(crate) const CLAIMS: &str = ".claims";
 pub(crate) const SENT_RECORDS: &str = "sent/backups";
 pub(crate) const KEPT_RECORDS: &str = "kept/backups";
 pub(crate) const KEPT_DATA: &str = "kept/data";
+pub(crate) const LEDGER: &str = "kept/ledger";
 pub(crate) const PRUNED: &str = "kept/pruned";
 pub(crate) const LOCK: &str = "kept/lock";
 pub(crate) const JSON: &str = ".json.zst";
@@ -52,7 +53,7 @@ pub enum Kind {
 }
 
 /// What is known of a backup before any of it is sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub format: u32,
     /// `NUMBER-SOURCE`. The number is higher than that of any backup which its node could see.
@@ -69,6 +70,12 @@ pub struct Plan {
     pub base: Option<String>,
     /// It has no write beyond these.
     pub tip: Vec<WriteNumber>,
+    /// It has all of these writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_tip: Option<Vec<WriteNumber>>,
+    /// Tells its pair's volume from any other. A plan without it may follow a backup that an import has replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<u64>,
     /// The history shows that it has every write of these backups.
     pub follows: Vec<String>,
     /// It lacks writes of these, which an operator has decided against.
@@ -79,7 +86,7 @@ pub struct Plan {
     pub notes: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     #[serde(flatten)]
     pub plan: Plan,
@@ -94,7 +101,7 @@ pub struct Record {
     pub files: Vec<File>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
     pub name: String,
     /// Keys, in order.
@@ -168,12 +175,82 @@ pub(crate) fn sum(number: u64, block: &[u8]) -> Digest {
 }
 
 pub(crate) fn number_of(name: &str) -> Option<u64> {
-    let (number, source) = name.split_once('-')?;
+    let (number, source) = name.split_once('-').filter(|it| !it.0.starts_with('+'))?;
     let is_plain = source.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
     number.parse().ok().filter(|&it| is_plain && name.len() < 48 && it < u64::MAX / 2)
 }
 
+pub(crate) fn plan_key(name: &str) -> String {
+    format!("{BEGUN}/{name}{JSON}")
+}
+
+/// The depot's record is edition 0.
+pub(crate) fn record_key(name: &str, edition: u64) -> String {
+    match edition {
+        0 => format!("{SENT_RECORDS}/{name}{JSON}"),
+        _ => format!("{KEPT_RECORDS}/{name}.{edition:06}{JSON}"),
+    }
+}
+
+pub(crate) fn mark_key(name: &str) -> String {
+    format!("{PRUNED}/{name}")
+}
+
+/// The backup that a plan, a record or a mark is of, and its edition. Each counts only at its exact key.
+pub(crate) fn subject(key: &str) -> Option<(&str, u64)> {
+    let (folder, file) = key.rsplit_once('/')?;
+    let (name, edition) = match folder {
+        PRUNED => (file, 0),
+        BEGUN | SENT_RECORDS => (file.strip_suffix(JSON)?, 0),
+        KEPT_RECORDS => {
+            let (name, edition) = file.strip_suffix(JSON)?.split_once('.')?;
+            (
+                name,
+                edition
+                    .parse::<u32>()
+                    .ok()
+                    .map(u64::from)
+                    .filter(|&it| record_key(name, it) == key)?,
+            )
+        }
+        _ => return None,
+    };
+    number_of(name).map(|_| (name, edition))
+}
+
+/// The backup in whose folder under `sent/data` an object is, and whether it is a claim.
+pub(crate) fn owner(key: &str) -> Option<(&str, bool)> {
+    let folder = key.rsplit_once('/')?.0.strip_prefix(SENT_DATA)?.strip_prefix('/')?;
+    let name = folder.strip_suffix(CLAIMS).unwrap_or(folder);
+    number_of(name).map(|_| (name, name != folder))
+}
+
+impl Layer {
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &String> {
+        self.packs.iter().flat_map(|it| [&it.data, &it.sums])
+    }
+}
+
+impl Record {
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &String> {
+        self.files.iter().flat_map(|it| &it.pieces)
+    }
+}
+
 impl Plan {
+    /// It names only what can have come before it, so no walk through the records goes round.
+    pub(crate) fn is_sound(&self, name: &str) -> bool {
+        let (own, is_copy) = (self.number(), self.kind == Kind::Copy);
+        let is_earlier = |it: &String| {
+            it != name && number_of(it).is_some_and(|it| it < own + u64::from(is_copy))
+        };
+        let claims_nothing = self.follows.is_empty() && self.sets_aside.is_empty();
+        self.name == name
+            && self.size_bytes <= MAX_BLOCKS * BLOCK as u64
+            && self.needs().all(is_earlier)
+            && (!is_copy || claims_nothing)
+    }
+
     pub fn number(&self) -> u64 {
         number_of(&self.name).unwrap_or(0)
     }
@@ -199,23 +276,32 @@ pub(crate) fn write_head(pack: &mut Vec<u8>, blocks: &Range<u64>, has_data: bool
     pack.extend(format!("{kind} {} {}\n", blocks.start, blocks.end - blocks.start).bytes());
 }
 
+/// No run's line is longer.
+pub(crate) const MOST_HEAD_BYTES: usize = 32;
+
+/// The run whose line is at the start of `text`, and at `at` in its pack; and where the next line is.
+pub(crate) fn run_at(text: &[u8], at: usize, unit: usize) -> Option<(Run, usize)> {
+    let length = text.iter().take(MOST_HEAD_BYTES).position(|&it| it == b'\n')?;
+    let (kind, numbers) = str::from_utf8(&text[..length]).ok()?.split_once(' ')?;
+    let (first, count) = numbers.split_once(' ')?;
+    let (first, count): (u64, u64) = (first.parse().ok()?, count.parse().ok()?);
+    let end = first.checked_add(count).filter(|&it| count > 0 && it <= MAX_BLOCKS)?;
+    let (blocks, at) = (first..end, at + length + 1);
+    match kind {
+        "data" => Some((Run { blocks, at: Some(at) }, at + usize::try_from(count).ok()? * unit)),
+        "zero" => Some((Run { blocks, at: None }, at)),
+        _ => None,
+    }
+}
+
 /// `unit` is [`BLOCK`] or [`SUM`]. `None` unless they are in order, and lie `within` those blocks.
 pub(crate) fn runs(pack: &[u8], unit: usize, within: &Range<u64>) -> Option<Vec<Run>> {
     let (mut runs, mut at, mut end) = (Vec::new(), 0, within.start);
     while at < pack.len() {
-        let line = pack[at..].split(|&it| it == b'\n').next()?;
-        let (kind, numbers) = str::from_utf8(line).ok()?.split_once(' ')?;
-        let (first, count) = numbers.split_once(' ')?;
-        let (first, count): (u64, u64) = (first.parse().ok()?, count.parse().ok()?);
-        (first >= end && count > 0).then_some(())?;
-        end = first.checked_add(count).filter(|&it| it <= within.end.min(MAX_BLOCKS))?;
-        at += line.len() + 1;
-        runs.push(Run { blocks: first..end, at: (kind == "data").then_some(at) });
-        match kind {
-            "data" => at += usize::try_from(count).ok()? * unit,
-            "zero" => {}
-            _ => return None,
-        }
+        let (run, next) = run_at(&pack[at..], at, unit)?;
+        (run.blocks.start >= end && run.blocks.end <= within.end).then_some(())?;
+        (at, end) = (next, run.blocks.end);
+        runs.push(run);
     }
     (at == pack.len()).then_some(runs)
 }
@@ -243,57 +329,4 @@ pub(crate) fn compress(contents: &[u8]) -> Result<Vec<u8>> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
     compressor.include_checksum(true)?;
     Ok(compressor.compress(contents)?)
-}
-
-fn decompress(key: &str, stored: &[u8]) -> Result<Vec<u8>> {
-    let mut contents = Vec::new();
-    let read = zstd::Decoder::new(stored)?.take(MAX_OBJECT_BYTES).read_to_end(&mut contents);
-    read.map_err(|_| Damaged::contents(key))?;
-    Ok(contents)
-}
-
-impl Store {
-    /// An object whose name is its hash.
-    pub(crate) fn load(&self, key: &str) -> Result<Vec<u8>> {
-        let contents = decompress(key, &self.get(key)?)?;
-        let folder = key.rsplit_once('/').map_or("", |it| it.0);
-        ensure!(key_of(folder, &contents) == key, Damaged::contents(key));
-        Ok(contents)
-    }
-
-    pub(crate) fn save(&self, folder: &str, contents: &[u8]) -> Result<String> {
-        let key = key_of(folder, contents);
-        self.create(&key, &compress(contents)?)?;
-        Ok(key)
-    }
-
-    pub(crate) fn layer(&self, record: &Record) -> Result<Layer> {
-        let key = &record.layer;
-        let layer: Option<Layer> = serde_json::from_slice(&self.load(key)?).ok();
-        let is_in_order = |Layer { packs }: &Layer| {
-            packs.iter().flat_map(|it| [it.blocks.start, it.blocks.end]).is_sorted()
-                && packs.iter().all(|it| it.blocks.end <= record.plan.size_bytes / BLOCK as u64)
-        };
-        layer.filter(is_in_order).context(Damaged::contents(key))
-    }
-
-    /// A plan or a record.
-    pub(crate) fn load_json<T: DeserializeOwned>(&self, key: &str) -> Result<T> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            format: u32,
-        }
-        let json = decompress(key, &self.get(key)?)?;
-        let Versioned { format } =
-            serde_json::from_slice(&json).map_err(|_| Damaged::contents(key))?;
-        ensure!(
-            format <= VERSION,
-            Damaged(format!("{key} is of a later release; upgrade twinvol"))
-        );
-        Ok(serde_json::from_slice(&json).map_err(|_| Damaged::contents(key))?)
-    }
-
-    pub(crate) fn save_json(&self, key: &str, value: &impl Serialize) -> Result<()> {
-        self.create(key, &compress(&serde_json::to_vec_pretty(value)?)?).map(drop)
-    }
 }

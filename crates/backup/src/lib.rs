@@ -3,16 +3,20 @@
 //! A *target* is a folder of objects that never change, in S3 or on a disk ([`store`]). Each backup is a
 //! *layer* of changed blocks over its *base*, and a *record* that is written last ([`format`]).
 //! The [`depot`] only adds objects. Head office [`check`]s them, and [`prune`]s by merging layers.
+//! All that a depot can write is untrusted: `objects` bounds it, and only the `ledger` lets any of it go.
 
 pub mod catalogue;
 pub mod check;
 pub mod depot;
 pub mod format;
+mod ledger;
+mod objects;
 mod packer;
 pub mod prune;
 pub mod read;
 pub mod retention;
 pub mod store;
+pub mod survey;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -23,6 +27,12 @@ fn in_parallel<T: Sync, U: Send>(
     work: impl Fn(&T) -> anyhow::Result<U> + Sync,
 ) -> anyhow::Result<Vec<U>> {
     const THREADS: usize = 16;
+    let is_serial = jobs.len() == 1;
+    #[cfg(test)]
+    let is_serial = is_serial || tests::IS_SERIAL.get();
+    if is_serial {
+        return jobs.iter().map(work).collect();
+    }
     std::thread::scope(|scope| {
         let work = &work;
         let share = |jobs| scope.spawn(move || <[T]>::iter(jobs).map(work).collect());

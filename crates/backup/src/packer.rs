@@ -80,7 +80,7 @@ fn send(
         }
         let stored = format::compress(&contents)?;
         drop(contents);
-        store.create(&key, &stored)?;
+        store.save_compressed(&key, &stored)?;
         bytes += stored.len() as u64;
         Ok(key)
     };

@@ -46,12 +46,32 @@ impl FromStr for Keep {
     }
 }
 
+/// How long a backup stays after a later one has claimed to replace it, since a thief can claim that too.
+pub(crate) const HOLD_SECONDS: u64 = 3 * DAY;
+const DAY: u64 = 24 * 3600;
+
+/// A backup has two dates, and the rules keep what either asks for. A depot's clock may be wrong, and
+/// objects that were copied to another store have all arrived there at once.
+const DATES: [fn(&Backup) -> u64; 2] = [
+    |it| it.arrived_unix_seconds,
+    // A depot's clock cannot put a backup in the future, where it would push out all others.
+    |it| it.record.plan.created_unix_seconds.min(it.arrived_unix_seconds),
+];
+
 impl Period {
+    fn least_seconds(self) -> u64 {
+        match self {
+            Period::Backup => 0,
+            Period::Hour => 3600,
+            Period::Day => DAY,
+            Period::Week => 7 * DAY,
+            Period::Month => 28 * DAY,
+            Period::Year => 365 * DAY,
+        }
+    }
+
     /// In UTC. These sort as the periods do.
-    fn of(self, backup: &Backup) -> String {
-        const DAY: u64 = 24 * 3600;
-        // A depot's clock cannot put a backup in the future, where it would push out all others.
-        let time = backup.record.plan.created_unix_seconds.min(backup.arrived_unix_seconds);
+    fn of(self, backup: &Backup, time: u64) -> String {
         match self {
             Period::Backup => format!("{:020}", backup.record.plan.number()),
             Period::Hour => date(time)[..13].into(),
@@ -67,7 +87,7 @@ impl Period {
 impl Keep {
     /// Every copy and every end stays, and the rules apply to what leads up to each end. Of a period the
     /// first to arrive stays, so that nothing which a stolen server sends can take its place.
-    pub(crate) fn choose(&self, catalogue: &Catalogue) -> BTreeSet<String> {
+    pub(crate) fn choose(&self, catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
         let ends = catalogue.ends();
         let copies = catalogue.of_kind(Kind::Copy);
         let mut kept =
@@ -78,12 +98,32 @@ impl Keep {
             let mut line = Vec::from_iter(line.map(|it| &catalogue.all[it]));
             line.sort_by_key(|it| (it.arrived_unix_seconds, it.record.plan.number()));
             for &(count, period) in &self.0 {
-                let firsts = BTreeMap::from_iter(line.iter().rev().map(|it| (period.of(it), it)));
-                kept.extend(
-                    firsts.values().rev().take(count).map(|it| it.record.plan.name.clone()),
-                );
+                for time in DATES {
+                    let dated = line.iter().rev().map(|it| (period.of(it, time(it)), it));
+                    let firsts = BTreeMap::from_iter(dated).into_values().rev().take(count);
+                    kept.extend(firsts.map(|it| it.record.plan.name.clone()));
+                }
+            }
+        }
+        if self.reaches_back(HOLD_SECONDS) {
+            for Backup { record, .. } in catalogue.backups().filter(|it| it.is_recent(now)) {
+                // To drop one of a thief's records must not let go what another claims through it.
+                let claimed =
+                    catalogue.reach(&record.plan.follows, |it| catalogue.pruned.contains(it));
+                let held = claimed.into_iter().chain([&record.plan.name]);
+                kept.extend(held.filter(|it| catalogue.get(it).is_some()).cloned());
             }
         }
         kept
+    }
+
+    fn reaches_back(&self, seconds: u64) -> bool {
+        self.0.iter().any(|it| (it.0 as u64).saturating_mul(it.1.least_seconds()) >= seconds)
+    }
+}
+
+impl Backup {
+    pub(crate) fn is_recent(&self, now: u64) -> bool {
+        now.saturating_sub(self.arrived_unix_seconds) < HOLD_SECONDS
     }
 }

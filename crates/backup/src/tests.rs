@@ -1,5 +1,8 @@
 //! Sending, pruning and reading against a model of the volume, with a kill or a rival at each request.
 
+mod interleaving;
+mod untrusted;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,17 +12,23 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use crate::catalogue::Catalogue;
-use crate::check::check;
+use crate::check::{Faults, check};
 use crate::depot::claim::{Activity, Claim};
 use crate::depot::send;
 use crate::depot::source::{Found, Source};
 use crate::format::{BLOCK, Kind, Plan, VERSION};
 use crate::prune::{Wish, prune};
 use crate::read;
-use crate::store::{Access, Backend, Body, Object, Store, Target};
+use crate::store::{Access, Backend, Body, Damaged, Object, Store, Target};
+use crate::survey::Survey;
 
 const BLOCKS: u64 = 96;
 const DAY: u64 = 24 * 3600;
+
+thread_local! {
+    /// This thread does the jobs of `in_parallel` itself, in order.
+    pub(crate) static IS_SERIAL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
 
 /// Each block that is not zeros is all one byte.
 type Image = BTreeMap<u64, u8>;
@@ -31,6 +40,15 @@ struct Memory {
     hook: Box<dyn Fn() -> Result<()> + Send + Sync>,
 }
 
+/// A record arrives when it is made, but by day 1000. Prunes run on day 1010.
+fn arrival(key: &str, stored: &[u8]) -> u64 {
+    if !key.starts_with("sent/backups") {
+        return 1010 * DAY;
+    }
+    let plan = serde_json::from_slice::<Plan>(&zstd::decode_all(stored).unwrap_or_default());
+    plan.map_or(0, |it| it.created_unix_seconds).min(1000 * DAY)
+}
+
 impl Backend for Memory {
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
         (self.hook)()?;
@@ -39,12 +57,12 @@ impl Backend for Memory {
         let object = |(key, bytes): (&String, &Vec<u8>)| Object {
             key: key.clone(),
             bytes: bytes.len() as u64,
-            unix_seconds: 1000 * DAY,
+            unix_seconds: arrival(key, bytes),
         };
         Ok(inside.map(object).collect())
     }
 
-    fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
+    fn get(&self, key: &str, _: u64) -> Result<Option<Vec<u8>>> {
         (self.hook)()?;
         Ok(self.objects.lock().unwrap().get(key).cloned())
     }
@@ -143,6 +161,8 @@ impl World {
             size_bytes: BLOCKS * BLOCK as u64,
             base: base.map(String::from),
             tip: Vec::new(),
+            earlier_tip: None,
+            lineage: Some(1),
             follows: base.map(String::from).into_iter().collect(),
             sets_aside: Vec::new(),
             gives_up: Vec::new(),
@@ -188,13 +208,43 @@ impl World {
             }
             Ok(())
         })?;
-        assert_eq!(read::file(&self.store(), &record.files[0])?, b"entries");
+        let log = std::io::read_to_string(read::file(&self.store(), &record.files[0])?)?;
+        assert_eq!(log, "entries");
         Ok(image)
+    }
+
+    fn faults(&self) -> BTreeMap<String, Damaged> {
+        let survey = Survey::take(&self.store()).unwrap();
+        let Faults { volumes, files } = check(&self.store(), &survey.catalogue).unwrap();
+        survey.unexplained.into_iter().chain(volumes).chain(files).collect()
+    }
+
+    /// Each record's relations, and the hash of each other object. Prunes pick their folders at random, and
+    /// number the ledger and the editions by their tries.
+    fn contents(&self) -> Vec<String> {
+        let (catalogue, keys) = (self.catalogue(), self.keys());
+        let plans = catalogue.all.values().map(|it| format!("{:?}", it.record.plan));
+        let plain = |key: &String| match key.split('/').collect::<Vec<_>>()[..] {
+            ["kept", "ledger", _] => "a ledger".into(),
+            ["kept", "backups", file] => file[..8].into(),
+            ["kept", "data", _, _] => match self.store().load(key, 1 << 20).unwrap() {
+                layer if layer.starts_with(b"{") => "a layer".into(),
+                pack => crate::format::key_of("kept", &pack),
+            },
+            _ => key.clone(),
+        };
+        let mut all = Vec::from_iter(plans.chain(keys.iter().map(plain)));
+        all.sort();
+        all
+    }
+
+    fn keys(&self) -> Vec<String> {
+        self.objects.lock().unwrap().keys().cloned().collect()
     }
 
     #[track_caller]
     fn assert_whole(&self) {
-        assert_eq!(format!("{:?}", check(&self.store(), &self.catalogue()).unwrap()), "{}");
+        assert_eq!(format!("{:?}", self.faults()), "{}");
         for name in self.names() {
             assert_eq!(self.restore(&name).unwrap(), self.images[&name], "{name}");
         }
@@ -238,7 +288,7 @@ fn a_prune_that_is_killed_at_any_request_spoils_nothing_and_the_next_finishes_it
         world.assert_whole();
         assert_eq!(world.catalogue().choose(None).unwrap().plan.name, "000006-x");
         prune(&world.store(), &keep("2d")).unwrap();
-        assert_eq!(*world.objects.lock().unwrap(), *unharmed.objects.lock().unwrap(), "at {last}");
+        assert_eq!(world.contents(), unharmed.contents(), "at {last}");
         if has_ended {
             return;
         }
@@ -309,8 +359,7 @@ fn each_damaged_or_missing_object_is_found_and_none_restores_wrongly_or_lets_a_p
             *bytes.iter_mut().nth_back(6).unwrap() ^= 4;
             world.objects.lock().unwrap().insert(key.clone(), bytes);
         }
-        let catalogue = world.catalogue();
-        let faults = check(&world.store(), &catalogue).unwrap();
+        let (catalogue, faults) = (world.catalogue(), world.faults());
         // Without its record, the last one is a backup that has yet to be finished.
         let is_unfinished = catalogue.unfinished().any(|it| it.name == "000003-x");
         assert!(is_unfinished || faults.values().any(|it| it.0.contains(key)), "{key}: {faults:?}");
@@ -338,8 +387,7 @@ fn a_layer_on_the_wrong_base_is_found_though_every_object_is_sound() {
     plan.base = Some("000001-x".into());
     record.plan = plan;
     world.store().save_json("kept/backups/000003-x.000001.json.zst", &record).unwrap();
-    let faults = check(&world.store(), &world.catalogue()).unwrap();
-    assert_eq!(Vec::from_iter(faults.keys()), ["000003-x"]);
+    assert_eq!(Vec::from_iter(world.faults().keys()), ["000003-x"]);
     assert!(world.restore("000003-x").is_err());
 }
 

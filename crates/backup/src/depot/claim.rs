@@ -50,7 +50,7 @@ impl Claim {
         let first = Claim { format: VERSION, node: plan.node.clone(), seconds: 0, number: 0 };
         let Some(number) = last.map(u64::from) else { return Ok(first) };
         let found = Damaged::catch(store.load_json(&key(plan, number)))?;
-        Ok(Claim { number, ..found.unwrap_or(first) })
+        Ok(Claim { number, ..found.map_or(first, |it| it.0) })
     }
 
     pub(crate) fn time(&self) -> Duration {
@@ -60,7 +60,8 @@ impl Claim {
     /// `None` if the other node was first.
     pub(crate) fn pass_to(&self, store: &Store, plan: &Plan, node: &str) -> Result<Option<Claim>> {
         let next = Claim { node: node.into(), number: self.number + 1, ..self.clone() };
-        store.save_json(&key(plan, next.number), &next)?;
+        // Whichever claim has got that number, it is read back.
+        let _is_this_one = store.save_json(&key(plan, next.number), &next)?;
         Ok(Some(Claim::latest(store, plan)?).filter(|it| it.node == node))
     }
 

@@ -17,15 +17,18 @@ use anyhow::{Context, Result, bail, ensure};
 use twinvol_admin::control::{Query, client};
 use twinvol_admin::report::Report;
 use twinvol_admin::report::backup::BackupReport;
+use twinvol_history::WriteNumber;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::backup::BackupFile;
-use twinvol_host::units::{size, unix_time};
+use twinvol_host::units::{blocks, size, unix_time};
 use twinvol_mirror::State;
 
 use self::claim::{Claim, TakenOver};
 pub use self::node::note_restore;
 pub use self::settings::Settings;
-use self::standing::{Standing, has_own_side, has_source, is_dead, since_last_backup, snapshot_of};
+use self::standing::{
+    Standing, has_own_side, has_source, is_dead, is_overtaken, since_last_backup, snapshot_of,
+};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
 use crate::store::{Damaged, Store};
@@ -39,6 +42,9 @@ const PATIENCE_ON_SCHEDULE: Duration = Duration::from_secs(30 * 60);
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(3);
 /// Of backups that one turn begins. Only a prune or the other node spoils one.
 const MOST_BEGINNINGS: usize = 5;
+
+/// A copy's note. It is also read, in records of any build.
+const PARTIAL: &str = "it never arrived whole, and mixes older and newer blocks";
 
 #[derive(Clone, Copy, Default)]
 pub struct Wish {
@@ -70,10 +76,22 @@ struct Turn<'a> {
     store: &'a mut Store,
     settings: &'a Settings,
     wish: Wish,
-    /// What a backup must have to grant a wish for one now: a higher number, or exactly these writes.
+    /// The highest number and the volume's writes when it began.
     asked_after: u64,
+    asked_tip: Option<Vec<WriteNumber>>,
+    /// The backups whose snapshots it has taken.
+    begun: Vec<String>,
+    /// It has finished a backup.
     is_granted: bool,
     beginnings: usize,
+}
+
+impl Turn<'_> {
+    /// A full backup is asked for after damage, which the base of any earlier plan may have.
+    fn wants(&self, plan: &Plan) -> bool {
+        let is_on_new_base = plan.kind == Kind::Copy && plan.number() > self.asked_after;
+        !self.wish.is_full || plan.base.is_none() || is_on_new_base
+    }
 }
 
 enum Step {
@@ -132,8 +150,16 @@ impl Depot {
         let outcome = settings.open(&self.directory).and_then(|mut store| {
             self.catalogue = self.catalogue.reload(&store)?;
             let (store, asked_after) = (&mut store, self.catalogue.last_number);
-            let mut turn =
-                Turn { store, settings, wish, asked_after, is_granted: false, beginnings: 0 };
+            let mut turn = Turn {
+                store,
+                settings,
+                wish,
+                asked_after,
+                asked_tip: None,
+                begun: Vec::new(),
+                is_granted: false,
+                beginnings: 0,
+            };
             let mut pause = *PAUSES.start();
             loop {
                 match self.step(&mut turn)? {
@@ -162,16 +188,17 @@ impl Depot {
         let lineage = |tip: &[_]| node::lineage(&directory, tip);
         // Before the standing, so that whatever has these writes has those of all that it follows.
         let tip = lineage(&[])?.tip;
+        let asked_tip = turn.asked_tip.get_or_insert_with(|| tip.clone()).clone();
         let standing = Standing::of(&catalogue, &report, lineage)?;
         self.latest = standing.latest(&catalogue, &report).map(|it| it.plan.clone());
 
         let mut open = Vec::new();
-        for plan in catalogue.unfinished().filter(|it| has_source(&report, it)) {
+        let plans = catalogue.unfinished().filter(|it| !is_overtaken(&catalogue, it));
+        for plan in plans.filter(|it| has_source(&report, it)) {
             let is_ours = plan.node == report.status.node
                 || report.status.state == State::Connected
                 || lineage(&plan.tip)?.has_all;
-            let is_wanted = !turn.wish.is_full || plan.base.is_none() || plan.kind == Kind::Copy;
-            match is_wanted && send::is_viable(&catalogue, plan) {
+            match turn.wants(plan) && send::is_viable(&catalogue, plan) {
                 true => open.extend(is_ours.then_some(plan)),
                 false => {
                     if let Some(snapshot) = snapshot_of(&report, plan) {
@@ -185,14 +212,16 @@ impl Depot {
         }
 
         let is_wanted = match (&self.latest, turn.wish.is_now) {
-            (Some(plan), true) if standing.follows.iter().any(|it| it.plan.name == plan.name) => {
-                let is_late_enough = plan.number() > turn.asked_after + 1
-                    || (plan.number() > turn.asked_after && plan.node == report.status.node);
-                let is_new = plan.number() > turn.asked_after || turn.is_granted;
-                let is_enough = is_late_enough || (is_new && plan.tip == tip);
-                !is_enough || (turn.wish.is_full && !turn.is_granted)
+            (_, true) => {
+                let has_every_write = |plan: &Plan| {
+                    let is_new = plan.number() > turn.asked_after || turn.is_granted;
+                    let had = |tip| plan.earlier_tip.as_ref() == Some(tip);
+                    turn.begun.contains(&plan.name) || (is_new && (had(&asked_tip) || had(&tip)))
+                };
+                let enough = standing.that_has(&catalogue, has_every_write);
+                self.latest = enough.map(|it| it.plan.clone()).or(self.latest.take());
+                enough.is_none() || (turn.wish.is_full && !turn.is_granted)
             }
-            (_, true) => true,
             _ if turn.is_granted => false,
             // The node that sent the last one goes first, since the target has its audit log.
             (Some(plan), false) if plan.node != report.status.node => {
@@ -219,7 +248,7 @@ impl Depot {
         turn: &mut Turn,
         report: &Report,
         standing: &Standing,
-        earlier_tip: Vec<twinvol_history::WriteNumber>,
+        earlier_tip: Vec<WriteNumber>,
     ) -> Result<Step> {
         let (status, mut number) = (&report.status, self.catalogue.last_number + 1);
         // Unless this node has a side of its own to save, the other node's backup will do.
@@ -269,6 +298,7 @@ impl Depot {
         // that the standing found. The other node may also have used this number, and be done already.
         let after = node::lineage(&self.directory, &earlier_tip)?;
         if !after.has_all
+            || after.is_replaced
             || self.catalogue.reload(turn.store)?.last_number > self.catalogue.last_number
         {
             return node::release(&self.directory, &snapshot).map(|()| Step::Again);
@@ -276,7 +306,11 @@ impl Depot {
         let names = |all: &[&Record]| Vec::from_iter(all.iter().map(|it| it.plan.name.clone()));
         let adopted = if turn.wish.adopts { names(&standing.rivals) } else { Vec::new() };
         let base = standing.base(&self.catalogue, report, snapshot.size_bytes);
-        let dead = self.catalogue.unfinished().filter(|it| is_dead(&self.catalogue, report, it));
+        let is_over = |it: &&Plan| {
+            is_dead(&self.catalogue, report, it)
+                || (it.kind == Kind::Copy && has_source(report, it) && !turn.wants(it))
+        };
+        let dead = self.catalogue.unfinished().filter(is_over);
         let plan = Plan {
             format: VERSION,
             name: format!("{number:06}-{}", snapshot.id),
@@ -288,6 +322,8 @@ impl Depot {
             size_bytes: snapshot.size_bytes,
             base: base.filter(|_| !turn.wish.is_full).map(|it| it.plan.name.clone()),
             tip: after.tip,
+            earlier_tip: Some(earlier_tip),
+            lineage: after.id,
             follows: names(&standing.follows),
             sets_aside: [names(&standing.sets_aside), adopted].concat(),
             gives_up: dead.map(|it| it.name.clone()).collect(),
@@ -304,6 +340,7 @@ impl Depot {
                 rival.plan.name
             );
         }
+        turn.begun.push(plan.name.clone());
         send::begin(turn.store, &plan).map(|()| Step::Again)
     }
 
@@ -319,7 +356,11 @@ impl Depot {
                 (&it.plan.source, it.plan.created_unix_seconds)
                     == (&copy.id, copy.created_unix_seconds)
             };
-            copy.is_unsettled() && !sent.iter().any(is_of_it)
+            let is_as_whole = |it: &Record| {
+                it.unreadable_blocks <= copy.unreadable_blocks
+                    && (copy.partial || !it.plan.notes.iter().any(|it| it == PARTIAL))
+            };
+            copy.is_unsettled() && !sent.iter().copied().filter(is_of_it).any(is_as_whole)
         });
         let Some(copy) = unsent.clone().find(|it| it.complete) else {
             if let Some(copy) = unsent.next() {
@@ -337,8 +378,7 @@ impl Depot {
         if self.catalogue.has_heard_of(&name) {
             return Ok(Step::Done);
         }
-        let flaws =
-            copy.partial.then(|| "it never arrived whole, and mixes older and newer blocks".into());
+        let flaws = copy.partial.then(|| PARTIAL.into());
         let plan = Plan {
             format: VERSION,
             name,
@@ -350,6 +390,8 @@ impl Depot {
             size_bytes: copy.size_bytes,
             base: base.map(|it| it.plan.name.clone()),
             tip: Vec::new(),
+            earlier_tip: None,
+            lineage: None,
             follows: Vec::new(),
             sets_aside: Vec::new(),
             gives_up: Vec::new(),
@@ -374,9 +416,21 @@ impl Depot {
             send::finish(turn.store, &self.catalogue, plan, source, &files, activity)
         });
         turn.store.patience = patience;
+        if let Ok(Record { unreadable_blocks: lost @ 1.., .. }) = sent {
+            eprintln!(
+                "WARNING: {} of copy {} cannot be read here; it is sent again once more can.",
+                blocks(lost),
+                plan.source
+            );
+        }
         if let Err(error) = sent {
             if error.is::<TakenOver>() {
                 eprintln!("The other node has taken backup {} over.", plan.name);
+                return Ok(Step::Again);
+            }
+            if error.is::<send::Removed>()
+                && self.catalogue.reload(turn.store)?.is_pruned(&plan.name)
+            {
                 return Ok(Step::Again);
             }
             // A later snapshot may have that block again.

@@ -7,9 +7,9 @@ use twinvol_admin::control::client::{self, Connection, unexpected};
 use twinvol_admin::control::{Lineage, Query, Response, Since};
 use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_admin::report::{self, Report};
-use twinvol_history::WriteNumber;
+use twinvol_history::{GenerationId, WriteNumber};
 use twinvol_host::directory::Directory;
-use twinvol_mirror::CopyId;
+use twinvol_mirror::{CopyId, is_snapshot_name};
 
 use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
@@ -17,7 +17,8 @@ use crate::format::{BLOCK, number_of};
 
 /// A backup's snapshot is called this and its number. Both nodes know the name, so only one gets it.
 const TAKEN: &str = "offsite.";
-/// With a backup's name and a number: the volume was restored from that, when that number was the highest.
+/// With a backup's name, a number and a write: the volume was restored from that backup, when that number
+/// was the highest, and then had that write.
 const RESTORED: &str = "offsite.from.";
 
 pub(super) fn snapshot_name(number: u64) -> String {
@@ -34,9 +35,25 @@ pub(super) fn number(snapshot: &SnapshotReport) -> Option<u64> {
     number.filter(|&it| snapshot_name(it) == plain_name(snapshot))
 }
 
-pub(super) fn restored_from(snapshot: &SnapshotReport) -> Option<(&str, u64)> {
-    let (name, highest) = plain_name(snapshot).strip_prefix(RESTORED)?.split_once('.')?;
-    number_of(name).and(Some((name, highest.parse().ok()?)))
+pub(super) struct Restored<'a> {
+    pub(super) backup: &'a str,
+    pub(super) highest: u64,
+    /// The volume has that backup's data for as long as it has this write's. Earlier builds left it out.
+    pub(super) write: Option<WriteNumber>,
+}
+
+pub(super) fn restored_from(snapshot: &SnapshotReport) -> Option<Restored<'_>> {
+    let mut parts = plain_name(snapshot).strip_prefix(RESTORED)?.split('.');
+    let backup = parts.next().filter(|it| number_of(it).is_some())?;
+    let highest = parts.next()?.parse().ok()?;
+    let mut next = || u64::from_str_radix(parts.next()?, 16).ok();
+    let mut write = || {
+        Some(WriteNumber {
+            generation: GenerationId { depth: next()?, random: next()? },
+            count: next()?,
+        })
+    };
+    Some(Restored { backup, highest, write: write() })
 }
 
 pub(super) fn report(directory: &Directory) -> Result<Report> {
@@ -74,11 +91,16 @@ pub(super) fn release(directory: &Directory, snapshot: &SnapshotReport) -> Resul
 
 /// Records on both nodes that the volume has come from this backup, so that the next one follows it.
 pub fn note_restore(directory: &Directory, catalogue: &Catalogue, backup: &str) -> Result<()> {
-    let highest = catalogue.records().last().map_or(0, |it| it.plan.number());
+    let highest = catalogue.last_whole_number;
+    let write = lineage(directory, &[])?.tip.into_iter().max_by_key(|it| it.generation);
     let snapshots = report(directory)?.snapshots;
     let mut earlier = snapshots.iter().filter(|it| restored_from(it).is_some());
     earlier.try_for_each(|it| release(directory, it))?;
-    take(directory, format!("{RESTORED}{backup}.{highest}")).map(drop)
+    let bare = format!("{RESTORED}{backup}.{highest}");
+    let name = write.map(|WriteNumber { generation: GenerationId { depth, random }, count }| {
+        format!("{bare}.{depth:x}.{random:x}.{count:x}")
+    });
+    take(directory, name.filter(|it| is_snapshot_name(it)).unwrap_or(bare)).map(drop)
 }
 
 impl Source for Directory {

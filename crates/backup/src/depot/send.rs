@@ -8,23 +8,32 @@ use super::changes::{Comparison, UnreadableBase};
 use super::claim::Activity;
 use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
-use crate::format::{
-    self, BEGUN, BLOCK, Digest, File, JSON, Kind, Layer, Plan, Record, SENT_RECORDS,
-};
+use crate::format::{self, BLOCK, Digest, File, Kind, Layer, Plan, Record, plan_key, record_key};
+use crate::objects::PIECE_BYTES;
 use crate::packer::write_layer;
 use crate::read;
-use crate::store::Store;
+use crate::store::{Damaged, Store};
 use crate::sweep::Reading;
-
-/// A file that only grows sends only its last piece again.
-const PIECE_BYTES: usize = 128 << 10;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the volume's byte {0} is unreadable, so it gives no whole backup; see `twinvol status`")]
 pub(crate) struct Unreadable(u64);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the target does not list its record; see `twinvol backup check`")]
+pub(crate) struct Removed;
+
 pub(crate) fn begin(store: &Store, plan: &Plan) -> Result<()> {
-    store.save_json(&format!("{BEGUN}/{}{JSON}", plan.name), plan)
+    let key = plan_key(&plan.name);
+    if !store.save_json(&key, plan)? {
+        // Both nodes may plan one copy at once. The plan that is there counts.
+        let (theirs, _) = store.load_json::<Plan>(&key)?;
+        ensure!(
+            theirs.is_sound(&plan.name) && theirs.source == plan.source,
+            Damaged::contents(&key)
+        );
+    }
+    Ok(())
 }
 
 /// In a catalogue that was loaded after [`begin`], this shows that no prune takes what the plan needs.
@@ -59,21 +68,28 @@ pub(crate) fn finish(
         files: send_files(store, catalogue, plan, files)?,
     };
     // The other node may have finished it long ago, and head office have pruned it since.
-    let key = format!("{SENT_RECORDS}/{}{JSON}", plan.name);
+    // Its layer is there by now, and no prune takes a plan with a layer for one that cannot be finished.
     let now = catalogue.reload(store)?;
     if let Some(whole) = now.get(&plan.name) {
         return Ok(whole.clone());
     }
     let present = HashSet::<String>::from_iter(store.list(&folder)?.into_iter().map(|it| it.key));
-    let mut keys = layer.packs.iter().flat_map(|it| [&it.data, &it.sums]);
-    let is_all_there = keys.all(|it| present.contains(it)) && present.contains(&record.layer);
+    let is_all_there =
+        layer.keys().all(|it| present.contains(it)) && present.contains(&record.layer);
     ensure!(
         now.begun.contains_key(&plan.name) && is_all_there,
         "a part of backup {} was deleted while it was sent; run this again",
         plan.name
     );
-    store.save_json(&key, &record)?;
-    Ok(record)
+    let key = record_key(&plan.name, 0);
+    let is_ours = store.save_json(&key, &record)?;
+    let now = now.reload(store)?;
+    now.unreadable.get(&plan.name).cloned().map_or(Ok(()), Err)?;
+    // One that is not listed was removed before its record had arrived, or since.
+    let Some(whole) = now.get(&plan.name) else { bail!(Removed) };
+    // The other node may be able to read more of a copy.
+    ensure!(is_ours || plan.kind == Kind::Copy || whole.digest == digest, Damaged::contents(&key));
+    Ok(whole.clone())
 }
 
 /// Returns the layer, the backup's digest, and how many blocks of a copy were unreadable.

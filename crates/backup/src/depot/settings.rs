@@ -9,7 +9,7 @@ use twinvol_host::directory::Directory;
 use twinvol_host::directory::backup::BackupFile;
 use twinvol_host::directory::settings::Size;
 
-use crate::store::{Access, Store, Target};
+use crate::store::{Access, Key, Store, Target};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,7 +51,7 @@ impl Settings {
         let (endpoint, region) = saved.map(|it| (it.endpoint, it.region)).unwrap_or_default();
         let mut access = Access::from_environment().or(Access { endpoint, region, key: None });
         if access.key.is_none() {
-            access.key = directory.backup_file(BackupFile::Key)?;
+            access.key = directory.backup_file(BackupFile::Key)?.map(Key::with_environment);
         }
         Ok(access)
     }

@@ -48,7 +48,13 @@ pub(super) fn is_dead(catalogue: &Catalogue, report: &Report, plan: &Plan) -> bo
     let is_listed = snapshot_of(report, plan).is_some_and(|it| !it.given_up || status.linked)
         || report.copies.iter().any(|it| plan.kind == Kind::Copy && it.id == plan.source);
     let would_know = status.state == State::Connected || plan.node == status.node;
-    (would_know && !is_listed) || !send::is_viable(catalogue, plan)
+    (would_know && !is_listed) || !send::is_viable(catalogue, plan) || is_overtaken(catalogue, plan)
+}
+
+/// It is of a copy that has been sent under a later name.
+pub(super) fn is_overtaken(catalogue: &Catalogue, plan: &Plan) -> bool {
+    let is_later = |it: &&Record| it.plan.source == plan.source && it.plan.number() > plan.number();
+    plan.kind == Kind::Copy && catalogue.of_kind(Kind::Copy).iter().any(is_later)
 }
 
 /// The snapshots that were taken after the last whole backup's.
@@ -74,22 +80,44 @@ impl<'a> Standing<'a> {
         let recent = since_last_backup(report, catalogue).iter().rev();
         let restore =
             recent.filter(|it| is_agreed || it.node == status.node).find_map(node::restored_from);
-        let (restored, highest_then) =
-            restore.and_then(|(name, highest)| Some((catalogue.get(name)?, highest))).unzip();
+        let restore = restore.filter(|it| catalogue.has_heard_of(it.backup));
+        let highest_then = restore.as_ref().map(|it| it.highest);
+        let mut follows = Vec::new();
+        if let Some(node::Restored { backup, write: Some(write), .. }) = restore {
+            let Lineage { has_all, is_replaced, .. } = lineage(&[write])?;
+            let restored = catalogue.get(backup).filter(|it| it.plan.kind == Kind::Volume);
+            follows.extend(restored.filter(|_| has_all && !is_replaced));
+        }
 
+        let is_own = |plan: &Plan, found: &Lineage| {
+            found.has_any
+                || snapshot_of(report, plan).is_some()
+                || (found.id.is_some() && found.id == plan.lineage)
+        };
         let heads = catalogue.heads();
-        let (mut next, mut seen) = (catalogue.ends(), BTreeSet::new());
-        let mut follows = Vec::from_iter(restored.filter(|it| it.plan.kind == Kind::Volume));
-        let mut is_stranger = !heads.is_empty() && restored.is_none();
+        let mut is_stranger = !heads.is_empty();
+        if heads.is_empty() {
+            // A first backup may take days.
+            for plan in catalogue.unfinished().filter(|it| !it.tip.is_empty()) {
+                is_stranger = !is_own(plan, &lineage(&plan.tip)?);
+                if !is_stranger {
+                    break;
+                }
+            }
+        }
+        is_stranger &= highest_then.is_none();
+        let (mut next, mut seen, mut replaced) =
+            (catalogue.ends(), BTreeSet::new(), BTreeSet::new());
         while let Some(record @ Record { plan, .. }) = next.pop() {
             if !seen.insert(&plan.name) {
                 continue;
             }
-            let Lineage { has_all, has_any, .. } = lineage(&plan.tip)?;
-            is_stranger &= !has_any && snapshot_of(report, plan).is_none();
-            match has_all {
-                true => follows.push(record),
-                false => next.extend(plan.follows.iter().filter_map(|it| catalogue.get(it))),
+            let found = lineage(&plan.tip)?;
+            is_stranger &= !is_own(plan, &found);
+            match found {
+                Lineage { is_replaced: true, .. } => drop(replaced.insert(&plan.name)),
+                Lineage { has_all: true, .. } => follows.push(record),
+                _ => next.extend(plan.follows.iter().filter_map(|it| catalogue.get(it))),
             }
         }
         let implied = catalogue.reach(follows.iter().flat_map(|it| &it.plan.follows), |_| true);
@@ -100,6 +128,7 @@ impl<'a> Standing<'a> {
         let (sets_aside, rivals) = heads.into_iter().filter(is_lacked).partition(|it| {
             // Whoever restored did not know of a later backup, such as the other node's during a cut.
             Some(it.plan.number()) <= highest_then
+                || replaced.contains(&it.plan.name)
                 || (is_agreed && snapshot_of(report, &it.plan).is_some())
         });
         Ok(Standing { follows, sets_aside, rivals, is_stranger })
@@ -108,9 +137,23 @@ impl<'a> Standing<'a> {
     /// The other node has gone on, and this one has nothing of its own to save.
     fn outrun_by(&self, Report { status, .. }: &Report) -> Option<&'a Record> {
         let own = self.follows.first().map(|it| it.plan.number());
-        let is_passive =
-            status.backup_flaw.is_some() && status.changed_blocks == 0 && !status.promoted;
+        // Mirrored writes are not counted as changed, so a connected pair is never passive.
+        let is_apart =
+            !status.linked || (status.state != State::Connected && status.backup_flaw.is_some());
+        let is_passive = is_apart && status.changed_blocks == 0 && !status.promoted;
         self.rivals.last().copied().filter(|it| is_passive && Some(it.plan.number()) >= own)
+    }
+
+    /// One that the volume follows, and that is or follows one for which this holds.
+    pub(super) fn that_has(
+        &self,
+        catalogue: &Catalogue,
+        holds: impl Fn(&Plan) -> bool,
+    ) -> Option<&'a Record> {
+        self.follows.iter().copied().find(|record| {
+            let line = catalogue.reach([&record.plan.name], |_| true);
+            line.into_iter().filter_map(|it| catalogue.get(it)).any(|it| holds(&it.plan))
+        })
     }
 
     /// The backup whose age counts for this node.

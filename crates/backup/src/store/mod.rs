@@ -16,12 +16,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::s3::{Access, Key};
 
-/// Decompressed. The layer of a full 16 TiB is the largest object.
-pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 30;
-pub(crate) const SENT: &str = "sent";
+pub const SENT: &str = "sent";
 pub(crate) const SENT_DATA: &str = "sent/data";
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A full 16 TiB has half as many.
+const MOST_LISTED: usize = 1 << 23;
+/// Longer than any key of the format.
+const MOST_KEY_BYTES: usize = 160;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -85,6 +87,13 @@ pub(crate) fn is_plain(part: &str) -> bool {
         && part.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it))
 }
 
+/// For a name that nobody else picks.
+pub(crate) fn random_word() -> String {
+    let mut bytes = [0; 8];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the kernel gives random bytes");
+    hex::encode(bytes)
+}
+
 /// The target answers, and what it holds is wrong.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
@@ -93,6 +102,14 @@ pub struct Damaged(pub(crate) String);
 impl Damaged {
     pub(crate) fn contents(key: &str) -> Damaged {
         Damaged(format!("the object {key} is damaged"))
+    }
+
+    pub(crate) fn missing(key: &str) -> Damaged {
+        Damaged(format!("the object {key} is missing"))
+    }
+
+    pub(crate) fn too_large(key: &str) -> Damaged {
+        Damaged(format!("the object {key} is larger than any of its kind"))
     }
 
     /// Parts that from any other failure.
@@ -122,10 +139,24 @@ pub(crate) struct Object {
     pub(crate) unix_seconds: u64,
 }
 
+/// The objects whose keys could be of the format.
+#[derive(Default)]
+struct Listing(Vec<Object>);
+
+impl Listing {
+    fn add(&mut self, object: Object) -> Result<()> {
+        ensure!(self.0.len() < MOST_LISTED, "it has more objects than any depot sends");
+        let is_key = object.key.len() <= MOST_KEY_BYTES && object.key.split('/').all(is_plain);
+        self.0.extend(is_key.then_some(object));
+        Ok(())
+    }
+}
+
 pub(crate) trait Backend: Send + Sync {
     /// At any depth.
     fn list(&self, folder: &str) -> Result<Vec<Object>>;
-    fn get(&self, key: &str) -> Result<Option<Vec<u8>>>;
+    /// Only the first `most_bytes` of it.
+    fn get(&self, key: &str, most_bytes: u64) -> Result<Option<Vec<u8>>>;
     /// False if it exists, and so is left as it is.
     fn create(&self, key: &str, body: Body) -> Result<bool>;
     fn delete(&self, key: &str) -> Result<()>;
@@ -176,18 +207,31 @@ impl Store {
     }
 
     pub(crate) fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let mut all = self.persist("read", || self.backend.list(folder))?;
-        all.retain(|it| it.key.split('/').all(is_plain));
-        Ok(all)
+        self.persist("read", || self.backend.list(folder))
     }
 
-    pub(crate) fn get(&self, key: &str) -> Result<Vec<u8>> {
+    /// `None` if it is not there.
+    pub(crate) fn find(&self, key: &str, most_bytes: u64) -> Result<Option<Vec<u8>>> {
         ensure!(
-            key.split('/').all(is_plain),
+            key.contains('/') && key.split('/').all(is_plain),
             Damaged(format!("a backup names {key:?}, which is no key"))
         );
-        let found = self.persist("read", || self.backend.get(key))?;
-        found.ok_or_else(|| Damaged(format!("the object {key} is missing")).into())
+        let found = self.persist("read", || self.backend.get(key, most_bytes + 1))?;
+        let fits = found.as_ref().is_none_or(|it| it.len() as u64 <= most_bytes);
+        ensure!(fits, Damaged::too_large(key));
+        Ok(found)
+    }
+
+    pub(crate) fn get(&self, key: &str, most_bytes: u64) -> Result<Vec<u8>> {
+        self.find(key, most_bytes)?.ok_or_else(|| Damaged::missing(key).into())
+    }
+
+    /// Whether the target now has these very bytes there, from this try or an earlier one.
+    pub(crate) fn claim(&self, key: &str, bytes: &[u8]) -> Result<bool> {
+        if self.create(key, bytes)? {
+            return Ok(true);
+        }
+        Ok(Damaged::catch(self.get(key, bytes.len() as u64))?.is_ok_and(|it| it == bytes))
     }
 
     /// False if it exists. That may be from a try whose answer was lost.
@@ -218,6 +262,7 @@ impl Store {
                     if error.is::<Passing>()
                         && first_failure.get_or_insert_with(Instant::now).elapsed() + pause
                             < self.patience => {}
+                Err(error) if error.is::<Damaged>() => return Err(error),
                 outcome => {
                     return outcome
                         .with_context(|| Unusable(format!("cannot {verb} {}", self.target)));

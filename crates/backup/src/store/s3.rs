@@ -1,7 +1,7 @@
 //! A target in an S3-compatible store. It dials only the endpoint that it is given, and follows no
 //! redirection. Nothing here looks for credentials anywhere but in [`Access`].
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +15,10 @@ use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, SendBody};
 
-use super::MAX_OBJECT_BYTES;
-use super::{Backend, Body, Object, Passing};
+use super::{Backend, Body, Listing, Object, Passing};
 
+/// Of a page of a listing, or of a refusal.
+const MOST_ANSWER_BYTES: u64 = 16 << 20;
 const SIGNED_FOR: Duration = Duration::from_secs(3600);
 /// A connection on which nothing moves for this long is given up.
 const STALL: Duration = Duration::from_secs(60);
@@ -38,10 +39,25 @@ pub struct Key {
     session_token: Option<String>,
 }
 
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|it| !it.is_empty())
+}
+
+impl Key {
+    /// Each part that the environment has goes before this one's.
+    pub(crate) fn with_environment(self) -> Key {
+        Key {
+            access_key_id: variable("AWS_ACCESS_KEY_ID").unwrap_or(self.access_key_id),
+            secret_access_key: variable("AWS_SECRET_ACCESS_KEY").unwrap_or(self.secret_access_key),
+            session_token: variable("AWS_SESSION_TOKEN").or(self.session_token),
+        }
+    }
+}
+
 impl Access {
     /// The variables that other S3 clients read.
     pub fn from_environment() -> Access {
-        let get = |name: &str| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let get = variable;
         let key = |(access_key_id, secret_access_key)| Key {
             access_key_id,
             secret_access_key,
@@ -130,6 +146,10 @@ impl S3 {
     }
 
     fn finish(&self, answer: Answer) -> Result<Result<Vec<u8>, Fault>> {
+        self.finish_within(answer, MOST_ANSWER_BYTES)
+    }
+
+    fn finish_within(&self, answer: Answer, most_bytes: u64) -> Result<Result<Vec<u8>, Fault>> {
         let unheard = |error: ureq::Error| {
             let at = self.bucket.object_url("").origin().ascii_serialization();
             match error.to_string() {
@@ -143,9 +163,11 @@ impl S3 {
             }
         };
         let mut response = answer.map_err(unheard)?;
-        let body = response.body_mut().with_config().limit(MAX_OBJECT_BYTES).read_to_vec();
-        let body = body.map_err(unheard)?;
-        if response.status().is_success() {
+        let (is_success, mut body) = (response.status().is_success(), Vec::new());
+        let most_bytes = if is_success { most_bytes } else { MOST_ANSWER_BYTES };
+        let read = response.body_mut().as_reader().take(most_bytes).read_to_end(&mut body);
+        read.map_err(|it| unheard(it.into()))?;
+        if is_success {
             return Ok(Ok(body));
         }
         let text = String::from_utf8_lossy(&body);
@@ -192,7 +214,7 @@ impl From<Fault> for anyhow::Error {
 
 impl Backend for S3 {
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let (mut all, mut token) = (Vec::new(), None::<String>);
+        let (mut all, mut token) = (Listing::default(), None::<String>);
         loop {
             let mut action = self.bucket.list_objects_v2(Some(&self.credentials));
             action.with_prefix(format!("{}{folder}/", self.prefix));
@@ -201,7 +223,7 @@ impl Backend for S3 {
             let Ok(page) = ListObjectsV2::parse_response(&String::from_utf8_lossy(&page)) else {
                 bail!("its answer is no S3 listing; check the endpoint");
             };
-            all.extend(page.contents.into_iter().filter_map(|it| {
+            let mut objects = page.contents.into_iter().filter_map(|it| {
                 let seconds = it.last_modified.and_then(|it| it.as_second().try_into().ok());
                 let key = it.key.strip_prefix(&self.prefix)?.to_owned();
                 Some(Object {
@@ -209,18 +231,19 @@ impl Backend for S3 {
                     bytes: it.size.unwrap_or(0),
                     unix_seconds: seconds.unwrap_or(u64::MAX),
                 })
-            }));
+            });
+            objects.try_for_each(|it| all.add(it))?;
             token = page.next_continuation_token.filter(|it| !it.is_empty());
             if token.is_none() {
-                return Ok(all);
+                return Ok(all.0);
             }
         }
     }
 
-    fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
+    fn get(&self, key: &str, most_bytes: u64) -> Result<Option<Vec<u8>>> {
         let key = format!("{}{key}", self.prefix);
         let url = self.bucket.get_object(Some(&self.credentials), &key).sign(SIGNED_FOR);
-        match self.finish(self.agent.get(url.as_str()).call())? {
+        match self.finish_within(self.agent.get(url.as_str()).call(), most_bytes)? {
             Err(fault) if fault.code == "NoSuchKey" => Ok(None),
             outcome => Ok(Some(outcome?)),
         }

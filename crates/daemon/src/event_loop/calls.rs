@@ -82,7 +82,15 @@ impl EventLoop {
             Call::Lineage(theirs, answer) => {
                 let (has_all, has_any) = self.node.has_writes(&theirs);
                 let tip = self.node.tip().write_numbers().collect();
-                drop(answer.send(twinvol_admin::control::Lineage { tip, has_all, has_any }));
+                let is_replaced = has_all && !self.node.has_data_of(&theirs);
+                let id = self.node.lineage();
+                drop(answer.send(twinvol_admin::control::Lineage {
+                    tip,
+                    has_all,
+                    has_any,
+                    is_replaced,
+                    id,
+                }));
             }
             Call::Service(ServiceCall::Ask(.., answer)) if !self.node.can_record_decision() => {
                 drop(answer.send(Err(twinvol_mirror::Refusal::AuditBacklog.into())))

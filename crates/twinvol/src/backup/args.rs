@@ -44,7 +44,8 @@ pub(crate) enum BackupCommand {
     /// Remove old backups, at head office; the depot may be sending meanwhile
     ///
     /// The newest backup stays, and so do the last of each side of a divergence, and every copy. Nothing is
-    /// removed until all that stays has been checked.
+    /// removed until all that stays has been checked. Rules that reach back three days or more also keep each
+    /// backup until three days after the next one arrived.
     Prune(Prune),
 }
 
@@ -82,7 +83,7 @@ pub(crate) struct Prune {
     /// also h, w and y, and a bare number keeps so many of the last
     #[arg(long, value_name = "RULES")]
     pub(super) keep: Keep,
-    /// Remove this backup or copy too, even if no other has its writes; may be repeated
+    /// Remove this backup or copy too, even if it is not whole or no other has its writes; may be repeated
     #[arg(long, value_name = "NAME")]
     pub(super) drop: Vec<String>,
     /// Only say which would be removed

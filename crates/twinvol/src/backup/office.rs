@@ -1,11 +1,15 @@
 //! `twinvol backup list`, `check` and `prune`, which need no node.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use twinvol_backup::catalogue::Catalogue;
 use twinvol_backup::format::{Kind, Record};
-use twinvol_backup::store::{Access, Store, Target};
+use twinvol_backup::store::{Access, Damaged, SENT, Store, Target};
+use twinvol_backup::survey::Survey;
 use twinvol_backup::{check, prune};
+use twinvol_host::system::service::owner;
 use twinvol_host::units::{blocks, date, size};
 
 use super::args;
@@ -79,7 +83,7 @@ pub(super) fn list(target: &Target, json: bool) -> Result<()> {
     }
     entries.extend(early_copies);
     tell_of_unfinished(&catalogue);
-    catalogue.unreadable.values().for_each(|damage| eprintln!("WARNING: {damage}."));
+    catalogue.faults().values().for_each(|damage| eprintln!("WARNING: {damage}."));
     if json {
         return print_json(&entries);
     }
@@ -104,22 +108,40 @@ fn tell_of_unfinished(catalogue: &Catalogue) {
 
 pub(super) fn check(target: &Target) -> Result<()> {
     let store = open(target)?;
-    let catalogue = Catalogue::load(&store)?;
-    tell_of_unfinished(&catalogue);
-    let faults = check::check(&store, &catalogue)?;
-    let records = catalogue.records();
-    for Record { plan, .. } in records.iter().filter(|it| !faults.contains_key(&it.plan.name)) {
-        say!("{}  whole", plan.name);
+    let survey = Survey::take(&store)?;
+    let catalogue = &survey.catalogue;
+    tell_of_unfinished(catalogue);
+    for name in &survey.doubtful {
+        eprintln!("{name} was given up, and has no record, though all of its data may be there.");
     }
-    let said = faults
-        .iter()
-        .map(|(name, damage)| format!("\n  {name}: {}", printable(&damage.to_string())));
+    if let Some(key) = survey.strays().next() {
+        let count = survey.strays().count();
+        eprintln!("WARNING: {count} object(s) are at keys where no depot writes, such as {key}.");
+    }
+    let check::Faults { mut volumes, files } = check::check(&store, catalogue)?;
+    volumes = survey.unexplained.clone().into_iter().chain(volumes).collect();
+    let records = catalogue.records();
+    for name in records.iter().map(|it| &it.plan.name) {
+        if !volumes.contains_key(name) && !files.contains_key(name) {
+            say!("{name}  whole");
+        }
+    }
+    survey.check_reliable()?;
+    let said = |faults: &BTreeMap<String, Damaged>, what: &str| {
+        let each =
+            faults.iter().map(|(name, it)| format!("\n  {name}: {}", printable(&it.to_string())));
+        (!faults.is_empty())
+            .then(|| format!("{} backup(s) {what}:{}\n", faults.len(), String::from_iter(each)))
+    };
+    let said = [
+        said(&volumes, "cannot be restored"),
+        said(&files, "have a whole volume, but lack part of the audit log or the settings"),
+    ];
+    let said = String::from_iter(said.into_iter().flatten());
     ensure!(
-        faults.is_empty(),
-        "{} backup(s) cannot be restored:{}\nIf a prune ran meanwhile, check again. Otherwise put those objects \
-         back, or run `twinvol backup run --full` at the depot.",
-        faults.len(),
-        String::from_iter(said)
+        said.is_empty(),
+        "{said}If a prune ran meanwhile, check again. Otherwise put those objects back, or run \
+         `twinvol backup run --full` at the depot."
     );
     ensure!(!records.is_empty(), "there is no whole backup at {target}");
     Ok(())
@@ -128,12 +150,13 @@ pub(super) fn check(target: &Target) -> Result<()> {
 pub(super) fn prune(args: args::Prune) -> Result<()> {
     // Or the depot could not read what root has merged.
     if let Target::Folder(path) = &args.place.target {
-        twinvol_host::system::service::owner::take(path)?;
+        owner::take(&path.join(SENT))?;
+        owner::take(path)?;
     }
     let store = open(&args.place.target)?;
     let wish = prune::Wish { keep: args.keep, drop: args.drop, breaks_lock: args.unlock };
     if args.dry_run {
-        for name in prune::choose(&Catalogue::load(&store)?, &wish)? {
+        for name in prune::choose(&store, &wish)? {
             say!("{name}  would be removed");
         }
         return Ok(());

@@ -1,7 +1,7 @@
 //! `twinvol restore`: an import whose image is a backup.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::Write;
+use std::io::Read;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -22,11 +22,17 @@ use super::office::{notes, printable};
 use crate::confirm;
 use crate::import::{self, Meter, Unheard};
 
+/// A depot sends three.
+const MOST_FILES: usize = 16;
+
 pub(crate) fn restore(args: &Restore) -> Result<()> {
     let directory = args.node.directory();
     let status = import::check_ready(&directory)?.status;
     let store = Store::open(&args.from, &Settings::access(&directory)?)?;
-    let catalogue = Catalogue::load(&store)?;
+    let catalogue = match &args.backup {
+        Some(name) => Catalogue::load_chain(&store, name)?,
+        None => Catalogue::load(&store)?,
+    };
     let record = catalogue.choose(args.backup.as_deref()).context("nothing was restored")?;
     let (name, bytes) = (&record.plan.name, record.plan.size_bytes);
     ensure!(
@@ -36,7 +42,7 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
     );
     // Sales must be able to go on even if the audit log is damaged.
     let mut files = Vec::new();
-    for file in &record.files {
+    for file in record.files.iter().take(MOST_FILES) {
         match read::file(&store, file) {
             Err(error) if error.is::<Damaged>() => {
                 eprintln!("WARNING: {} cannot be restored: {error}.", printable(&file.name));
@@ -67,7 +73,7 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
     }
     if !files.is_empty() {
         let folder = directory.path().join("restored").join(name);
-        owner::take(directory.path()).and_then(|()| save(&folder, &files)).with_context(|| {
+        owner::take(directory.path()).and_then(|()| save(&folder, files)).with_context(|| {
             format!("the volume is restored, but {} cannot be written", folder.display())
         })?;
         eprintln!("The backup's audit log and settings are in {}.", folder.display());
@@ -89,12 +95,12 @@ fn consequences(record @ Record { plan, .. }: &Record, is_linked: bool) -> Strin
     Vec::from_iter(lines.into_iter().flatten().chain(notes)).join("\n  ")
 }
 
-fn save(folder: &Path, files: &[(&str, Vec<u8>)]) -> Result<()> {
+fn save(folder: &Path, files: Vec<(&str, impl Read)>) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    for (name, contents) in files {
+    for (name, mut contents) in files {
         let draft = folder.join(".draft");
         let mut file = File::create(&draft)?;
-        file.write_all(contents)?;
+        std::io::copy(&mut contents, &mut file)?;
         file.sync_all()?;
         fs::rename(draft, folder.join(name))?;
     }

@@ -25,6 +25,11 @@ impl Node {
         self.parts.versions.has_data_of(tip)
     }
 
+    /// Both nodes' volumes have this from their first write on, and no other pair's has.
+    pub fn lineage(&self) -> Option<u64> {
+        self.parts.versions.ledger().lineage
+    }
+
     pub fn remembered_generations(&self) -> u64 {
         self.parts.versions.history().len() as u64
     }

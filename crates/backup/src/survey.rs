@@ -1,0 +1,117 @@
+//! All that is under `sent/`, beside the catalogue: whatever no plan, record or prune accounts for.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use anyhow::{Result, bail};
+
+use crate::catalogue::Catalogue;
+use crate::format::{BEGUN, SENT_RECORDS, number_of, owner, subject};
+use crate::in_parallel;
+use crate::objects::starts_with;
+use crate::store::{Damaged, Object, SENT, SENT_DATA, Store};
+
+pub struct Survey {
+    pub catalogue: Catalogue,
+    /// Listed before the catalogue, which therefore has the plan or the record of each.
+    pub(crate) objects: Vec<Object>,
+    /// Backups of which there is data, and nothing else. Any other may be their base.
+    pub unexplained: BTreeMap<String, Damaged>,
+    /// Backups that were pruned before there was a ledger, and of which others still use objects.
+    pub(crate) formerly_pruned: BTreeSet<String>,
+    /// Plans that were given up, and have a layer. Each may be a whole backup whose record is late or lost.
+    pub doubtful: BTreeSet<String>,
+}
+
+impl Survey {
+    pub fn take(store: &Store) -> Result<Survey> {
+        let objects = store.list(SENT)?;
+        let catalogue = Catalogue::load(store)?;
+        let mut folders = BTreeMap::<&str, Vec<&Object>>::new();
+        for object in &objects {
+            if let Some((name, false)) = owner(&object.key).filter(|_| !is_draft(&object.key)) {
+                folders.entry(name).or_default().push(object);
+            }
+        }
+        folders.retain(|&name, _| {
+            let is_planned =
+                catalogue.begun.contains_key(name) || catalogue.given_up.contains(name);
+            let is_whole =
+                catalogue.all.contains_key(name) || catalogue.unreadable.contains_key(name);
+            !is_planned && !is_whole && !catalogue.is_pruned(name)
+        });
+        let mut formerly_pruned = BTreeSet::new();
+        if !catalogue.ledger.is_complete && !folders.is_empty() {
+            let used = used_folders(store, &catalogue)?;
+            // Marks are left by such a prune that was killed as it deleted.
+            let was_pruned = |name: &str| used.contains(name) || !catalogue.pruned.is_empty();
+            for (&name, objects) in folders.iter().filter(|it| was_pruned(it.0)) {
+                if !has_layer(store, objects)? {
+                    formerly_pruned.insert(name.to_owned());
+                }
+            }
+        }
+        let unexplained = folders.into_keys().filter(|it| !formerly_pruned.contains(*it));
+        let describe =
+            |it| Damaged(format!("{SENT_DATA}/{it} has data, but its record is missing"));
+        let unexplained = unexplained.map(|it| (it.to_owned(), describe(it))).collect();
+
+        let mut doubtful = BTreeSet::new();
+        for name in &catalogue.given_up {
+            // A sender writes the layer, sees that its plan still counts, and only then writes the record.
+            let objects = store.list(&format!("{SENT_DATA}/{name}"))?;
+            doubtful.extend(has_layer(store, &Vec::from_iter(&objects))?.then(|| name.clone()));
+        }
+        Ok(Survey { catalogue, objects, unexplained, formerly_pruned, doubtful })
+    }
+
+    /// The keys at which no depot writes. They count for nothing, and no prune deletes them.
+    pub fn strays(&self) -> impl Iterator<Item = &str> {
+        let keys = self.objects.iter().map(|it| it.key.as_str());
+        keys.filter(|it| subject(it).is_none() && owner(it).is_none() && !is_draft(it))
+    }
+
+    /// Fails unless the ledger and the listings can be relied on.
+    pub fn check_reliable(&self) -> Result<()> {
+        let is_folder = |key: &&str| {
+            let is_backups = |(above, name)| above == SENT_DATA && number_of(name).is_some();
+            [BEGUN, SENT_RECORDS, SENT_DATA].contains(key)
+                || key.rsplit_once('/').is_some_and(is_backups)
+        };
+        if let Some(key) = self.strays().find(is_folder) {
+            bail!(
+                "the object {key} may hide the folder of that name; no depot sends it, so delete it"
+            );
+        }
+        self.catalogue.ledger.check_readable()
+    }
+}
+
+/// What a write to a folder leaves if it is killed.
+fn is_draft(key: &str) -> bool {
+    key.contains("/.draft-")
+}
+
+/// The backups in whose folders some record has objects.
+fn used_folders(store: &Store, catalogue: &Catalogue) -> Result<HashSet<String>> {
+    let records = Vec::from_iter(catalogue.all.values().map(|it| &it.record));
+    let used = in_parallel(&records, |record| {
+        let layer = Damaged::catch(store.layer(record))?.unwrap_or_default();
+        let keys = layer.keys().chain(record.pieces());
+        Ok(BTreeSet::from_iter(keys.filter_map(|it| Some(owner(it)?.0.to_owned()))))
+    })?;
+    Ok(used.into_iter().flatten().collect())
+}
+
+/// Whether one of a folder's objects is a layer, or may have been.
+fn has_layer(store: &Store, objects: &[&Object]) -> Result<bool> {
+    // A layer names each pack and its sums in far less than this.
+    let most_bytes = 1024 + 256 * objects.len() as u64;
+    let small = objects.iter().filter(|it| it.bytes <= most_bytes && !is_draft(&it.key));
+    let found = in_parallel(&Vec::from_iter(small), |it| {
+        let stored = Damaged::catch(store.find(&it.key, most_bytes))?;
+        Ok(stored.map_or(true, |it| {
+            it.is_some_and(|it| starts_with(&it, br#"{"packs":"#) != Some(false))
+        }))
+    })?;
+    Ok(found.contains(&true))
+}

@@ -1,0 +1,468 @@
+//! What a thief, a fault of the store or a late request can do to a prune.
+
+use super::*;
+use crate::format::{Record, compress, record_key};
+
+/// It answers for the store, where it has another answer than that.
+struct Meddling<F>(Memory, F);
+
+enum Request<'a> {
+    List(&'a mut Vec<Object>),
+    /// It lands unless this gives an answer.
+    Create(&'a str, &'a [u8]),
+}
+
+impl<F: Fn(Request) -> Option<Result<bool>> + Send + Sync> Backend for Meddling<F> {
+    fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        let mut all = self.0.list(folder)?;
+        self.1(Request::List(&mut all));
+        Ok(all)
+    }
+
+    fn get(&self, key: &str, most_bytes: u64) -> Result<Option<Vec<u8>>> {
+        self.0.get(key, most_bytes)
+    }
+
+    fn create(&self, key: &str, mut body: Body) -> Result<bool> {
+        let mut bytes = Vec::new();
+        std::io::Read::read_to_end(&mut body, &mut bytes)?;
+        self.1(Request::Create(key, &bytes)).unwrap_or_else(|| {
+            let mut all = self.0.objects.lock().unwrap();
+            Ok(!all.contains_key(key) && all.insert(key.into(), bytes).is_none())
+        })
+    }
+
+    fn delete(&self, key: &str) -> Result<()> {
+        self.0.delete(key)
+    }
+}
+
+impl World {
+    fn meddled(
+        &self,
+        with: impl Fn(Request) -> Option<Result<bool>> + Send + Sync + 'static,
+    ) -> Store {
+        let (mut store, objects) = (self.store(), self.objects.clone());
+        store.backend = Box::new(Meddling(Memory { objects, hook: Box::new(|| Ok(())) }, with));
+        store
+    }
+
+    /// Each backup has arrived on the day that this gives for its number, and a prune runs `today`.
+    fn dated(&self, today: u64, day: impl Fn(u64) -> u64 + Send + Sync + 'static) -> Store {
+        self.meddled(move |request| {
+            let Request::List(all) = request else { return None };
+            for Object { key, unix_seconds, .. } in all {
+                let number = key.strip_prefix("sent/backups/").map(|it| it[..6].parse().unwrap());
+                *unix_seconds = number.map_or(today, &day) * DAY;
+            }
+            None
+        })
+    }
+
+    fn put(&self, key: &str, contents: &[u8]) {
+        self.objects.lock().unwrap().insert(key.into(), compress(contents).unwrap());
+    }
+
+    fn take(&self, key: &str) -> Vec<u8> {
+        self.objects.lock().unwrap().remove(key).unwrap()
+    }
+
+    /// A record that restores as the first backup does, and claims to follow these.
+    fn forge(&mut self, name: &str, follows: &[&str]) {
+        let mut record = Record::clone(self.catalogue().records()[0]);
+        self.images.insert(name.into(), self.images[&record.plan.name].clone());
+        record.plan.follows = follows.iter().map(|&it| it.into()).collect();
+        record.plan.name = name.into();
+        self.put(&record_key(name, 0), &serde_json::to_vec(&record).unwrap());
+    }
+
+    #[track_caller]
+    fn assert_prune_refuses(&self, store: &Store, cause: &str) {
+        let sent = || Vec::from_iter(self.keys().into_iter().filter(|it| !it.contains("ledger")));
+        let before = sent();
+        let refusal = format!("{:#}", prune(store, &keep("1")).err().expect("it has pruned"));
+        assert!(refusal.contains(cause), "{refusal}");
+        assert_eq!(sent(), before);
+    }
+
+    /// 2 and 3 both follow 1, and 4 follows 3 and sets 2 aside.
+    fn resolved() -> World {
+        let (mut world, mut rng) = (World::line([1, 2]), Rng::with_seed(4));
+        let winner = world.back_up(Some("000001-x"), 2, &mut rng);
+        let plan =
+            Plan { sets_aside: vec!["000002-x".into()], ..world.plan(Some(&winner), 3, &mut rng) };
+        assert!(world.begin(&plan));
+        world.finish(&plan, true);
+        world
+    }
+}
+
+/// Q40.
+#[test]
+fn a_record_at_another_key_counts_for_nothing() {
+    let world = World::line([1, 2]);
+    let mut record = Record::clone(world.catalogue().get("000002-x").unwrap());
+    record.layer = world.store().save("sent/data/000009-x.claims", br#"{"packs":[]}"#).unwrap();
+    record.digest = world.catalogue().get("000001-x").unwrap().digest;
+    world.put("sent/backups/x/000002-x.json.zst", &serde_json::to_vec(&record).unwrap());
+    assert_eq!(Survey::take(&world.store()).unwrap().strays().count(), 1);
+    prune(&world.store(), &keep("100")).unwrap();
+    world.assert_whole();
+    assert_eq!(world.names().len(), 2);
+}
+
+/// Q40.
+#[test]
+fn records_that_are_hidden_from_listings_stop_a_prune_and_still_restore_by_name() {
+    let world = World::line([1, 2, 3]);
+    let store = world.meddled(|request| {
+        let Request::List(all) = request else { return None };
+        all.retain(|it| !it.key.starts_with("sent/b"));
+        None
+    });
+    world.assert_prune_refuses(&store, "its record is missing");
+    let chain = Catalogue::load_chain(&store, "000003-x").unwrap();
+    read::image(&store, &chain, chain.choose(Some("000003-x")).unwrap(), |_, _| Ok(())).unwrap();
+    world.put("sent/data", b"");
+    world.assert_prune_refuses(&world.store(), "may hide the folder");
+}
+
+/// Q40.
+#[test]
+fn a_record_that_follows_itself_ends_no_backup() {
+    let mut world = World::line([1, 2]);
+    world.forge("000003-x", &["000002-x", "000003-x"]);
+    world.assert_prune_refuses(&world.store(), "--drop 000003-x");
+    prune(&world.store(), &Wish { drop: vec!["000003-x".into()], ..keep("1") }).unwrap();
+    assert_eq!(world.names(), ["000002-x"]);
+    world.assert_whole();
+}
+
+/// Q40.
+#[test]
+fn a_backup_stays_for_three_days_after_a_record_has_claimed_to_follow_it() {
+    let mut world = World::line([1, 1, 1]);
+    world.forge("000004-x", &["000003-x"]);
+    let day = |number| if number < 4 { 1 } else { 10 };
+    let mut twice = world.fork();
+    twice.forge("000005-x", &["000004-x"]);
+    prune(&twice.dated(12, day), &Wish { drop: vec!["000004-x".into()], ..keep("7d") }).unwrap();
+    assert_eq!(twice.names(), ["000001-x", "000003-x", "000005-x"]);
+
+    let on = |today| world.dated(today, day);
+    prune(&on(12), &keep("7d,12m")).unwrap();
+    assert_eq!(world.names(), ["000001-x", "000003-x", "000004-x"]);
+    prune(&on(13), &keep("7d,12m")).unwrap();
+    assert_eq!(world.names(), ["000001-x", "000004-x"]);
+}
+
+/// Q40.
+#[test]
+fn the_last_of_each_side_stays_whatever_a_later_record_claims() {
+    let mut world = World::resolved();
+    prune(&world.store(), &keep("100")).unwrap();
+    world.forge("000005-x", &["000002-x"]);
+    world.back_up(Some("000003-x"), 4, &mut Rng::with_seed(1));
+    world.forge("000007-x", &["000004-x", "000006-x"]);
+    for _ in 0..2 {
+        prune(&world.store(), &keep("1")).unwrap();
+        assert_eq!(world.names(), ["000002-x", "000004-x", "000005-x", "000006-x", "000007-x"]);
+    }
+    world.assert_whole();
+}
+
+/// Q40.
+#[test]
+fn a_record_that_was_overwritten_stops_a_prune() {
+    let mut world = World::line([1, 2]);
+    prune(&world.store(), &keep("100")).unwrap();
+    world.forge("000002-x", &["000001-x"]);
+    world.assert_prune_refuses(&world.store(), "overwritten");
+}
+
+/// Q41.
+#[test]
+fn no_write_of_a_killed_prune_spoils_the_next_whenever_it_lands() {
+    let start = World::line([1, 1, 2, 2]);
+    for (first, second, killed_at) in ["1,1d", "1"].into_iter().flat_map(|first| {
+        ["1", "2", "100"]
+            .into_iter()
+            .flat_map(move |second| (0..3).map(move |it| (first, second, it)))
+    }) {
+        let (killed, held) = (start.fork(), Arc::new(Mutex::new(Vec::new())));
+        let (holder, records) = (held.clone(), AtomicUsize::new(0));
+        let dying = killed.meddled(move |request| match request {
+            Request::Create(key, bytes)
+                if key.starts_with("kept/backups")
+                    && records.fetch_add(1, Ordering::Relaxed) == killed_at =>
+            {
+                holder.lock().unwrap().push((key.to_owned(), bytes.to_vec()));
+                Some(Err(anyhow::anyhow!("killed")))
+            }
+            _ => None,
+        });
+        let _it_may_write_fewer = prune(&dying, &keep(first));
+        let Some((key, bytes)) = held.lock().unwrap().pop() else { continue };
+        for moment in (0..).step_by(3) {
+            let (world, requests) = (killed.fork(), Arc::new(AtomicUsize::new(0)));
+            let (objects, key, bytes) = (world.objects.clone(), key.clone(), bytes.clone());
+            let land =
+                move || _ = objects.lock().unwrap().entry(key.clone()).or_insert(bytes.clone());
+            let (counted, lands) = (requests.clone(), land.clone());
+            let store = world.store_with(move || {
+                (counted.fetch_add(1, Ordering::Relaxed) == moment).then(&lands);
+                Ok(())
+            });
+            prune(&store, &keep(second)).unwrap();
+            land();
+            world.assert_whole();
+            assert_eq!(world.catalogue().choose(None).unwrap().plan.name, "000004-x");
+            if requests.load(Ordering::Relaxed) < moment {
+                break;
+            }
+        }
+    }
+}
+
+/// Q41.
+#[test]
+fn a_store_that_overwrites_is_not_pruned() {
+    let world = World::line([1, 2]);
+    let objects = world.objects.clone();
+    let store = world.meddled(move |request| {
+        let Request::Create(key, bytes) = request else { return None };
+        objects.lock().unwrap().insert(key.into(), bytes.into());
+        Some(Ok(true))
+    });
+    world.assert_prune_refuses(&store, "If-None-Match");
+}
+
+/// Q41.
+#[test]
+fn a_sender_does_not_take_another_object_for_its_record() {
+    let mut world = World::line([1]);
+    let plan = world.plan(Some("000001-x"), 2, &mut Rng::with_seed(1));
+    assert!(world.begin(&plan));
+    let objects = world.objects.clone();
+    let store = world.meddled(move |request| match request {
+        Request::Create(key, _) if key.starts_with("sent/backups") => {
+            objects.lock().unwrap().insert(key.into(), b"junk".into());
+            None
+        }
+        _ => None,
+    });
+    let sent =
+        send::finish(&store, &world.catalogue(), &plan, (&world, true), &[], &Activity::default());
+    assert!(sent.unwrap_err().to_string().contains("is damaged"));
+}
+
+/// Q42.
+#[test]
+fn a_missing_record_is_found_and_its_data_stays_until_it_is_back() {
+    // A later record names the one, and only a prune has seen the other.
+    for (name, was_seen) in [("000002-x", false), ("000004-x", true)] {
+        for loses_plan in [false, true] {
+            let world = World::resolved();
+            was_seen.then(|| prune(&world.store(), &keep("100")).unwrap());
+            let (key, plan) = (record_key(name, 0), crate::format::plan_key(name));
+            let record = world.take(&key);
+            loses_plan.then(|| world.take(&plan));
+            assert_eq!(Vec::from_iter(world.faults().keys()), [name]);
+            world.assert_prune_refuses(&world.store(), &format!("--drop {name}"));
+            let dropped = world.fork();
+            prune(&dropped.store(), &Wish { drop: vec![name.into()], ..keep("1") }).unwrap();
+            dropped.assert_whole();
+            world.objects.lock().unwrap().insert(key, record);
+            world.assert_whole();
+        }
+    }
+}
+
+/// Q42.
+#[test]
+fn a_plan_that_is_given_up_with_all_of_its_data_stays_for_three_days() {
+    let (mut world, mut rng) = (World::line([1, 2, 3]), Rng::with_seed(1));
+    let key = record_key("000003-x", 0);
+    let record = world.take(&key);
+    let plan =
+        Plan { gives_up: vec!["000003-x".into()], ..world.plan(Some("000002-x"), 4, &mut rng) };
+    assert!(world.begin(&plan));
+    world.finish(&plan, true);
+    world.back_up(Some("000004-x"), 5, &mut rng);
+    [10, 12]
+        .into_iter()
+        .for_each(|today| _ = prune(&world.dated(today, |it| it), &keep("1")).unwrap());
+    let back = world.fork();
+    back.objects.lock().unwrap().insert(key, record);
+    assert_eq!(back.restore("000003-x").unwrap(), world.images["000003-x"]);
+    prune(&world.dated(13, |it| it), &keep("1")).unwrap();
+    assert!(!world.keys().iter().any(|it| it.contains("000003-x")));
+}
+
+/// Q42.
+#[test]
+fn objects_that_land_after_their_backup_was_pruned_revive_nothing() {
+    let world = World::line([1, 2, 3]);
+    let late = world.objects.lock().unwrap().clone();
+    prune(&world.store(), &keep("1")).unwrap();
+    let pruned = world.contents();
+    world.objects.lock().unwrap().extend(late);
+    assert_eq!(world.names(), ["000003-x"]);
+    world.assert_whole();
+    prune(&world.store(), &keep("1")).unwrap();
+    assert_eq!(world.contents(), pruned);
+}
+
+/// Q44.
+#[test]
+fn a_clock_that_has_fallen_back_costs_none_of_the_last_days() {
+    let world = World::line([901, 902, 903, 4, 5, 6]);
+    prune(&world.dated(1000, |number| 900 + number), &keep("3d")).unwrap();
+    assert!(world.names().ends_with(&["000004-x", "000005-x", "000006-x"].map(String::from)));
+}
+
+/// Q45.
+#[test]
+fn each_kind_of_object_has_a_limit() {
+    let start = World::line([1]);
+    let real = Record::clone(start.catalogue().records()[0]);
+    let bomb = |bytes| start.store().save("sent/data/000002-x", &vec![b' '; bytes]).unwrap();
+    let pack = bomb(17 << 20);
+    let layer =
+        serde_json::json!({"packs": [{"blocks": 0..1, "data": pack, "sums": pack, "bytes": 1}]});
+    let layer = start.store().save("sent/data/000002-x", layer.to_string().as_bytes()).unwrap();
+    let file = crate::format::File { name: "audit.log".into(), pieces: vec![bomb(129 << 10)] };
+    for mut record in [
+        Record {
+            plan: Plan { notes: vec!["x".repeat(1 << 20)], ..real.plan.clone() },
+            ..real.clone()
+        },
+        Record { layer: bomb(1 << 20), ..real.clone() },
+        Record { layer, ..real.clone() },
+        Record { files: vec![file], ..real.clone() },
+    ] {
+        let world = start.fork();
+        record.plan.name = "000002-x".into();
+        world.put(&record_key("000002-x", 0), &serde_json::to_vec(&record).unwrap());
+        assert!(world.faults()["000002-x"].0.contains("larger than any"), "{:?}", world.faults());
+        assert_eq!(world.restore("000001-x").unwrap(), world.images["000001-x"]);
+    }
+
+    for number in 2..600 {
+        let plan = Plan {
+            name: format!("{number:06}-x"),
+            notes: vec!["x".repeat(16 << 10)],
+            ..real.plan.clone()
+        };
+        start.put(
+            &record_key(&plan.name, 0),
+            &serde_json::to_vec(&Record { plan: plan.clone(), ..real.clone() }).unwrap(),
+        );
+    }
+    assert!(
+        Catalogue::load(&start.store()).err().unwrap().to_string().contains("too many records")
+    );
+    assert_eq!(Catalogue::load_chain(&start.store(), "000001-x").unwrap().all.len(), 1);
+}
+
+/// Q45.
+#[test]
+fn no_link_in_a_folder_is_followed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [york, leeds] = ["york", "leeds"].map(|it| scratch.path().join(it));
+    let target = Target::Folder(york.clone());
+    Store::prepare(&target).unwrap();
+    let store = Store::open(&target, &Access::default()).unwrap();
+    [york.join("kept"), leeds.clone()].iter().for_each(|it| std::fs::create_dir(it).unwrap());
+    std::fs::write(leeds.join("merged.zst"), "sales").unwrap();
+    std::os::unix::fs::symlink(&leeds, york.join("kept/data")).unwrap();
+    std::os::unix::fs::symlink(leeds.join("merged.zst"), york.join("sent/link")).unwrap();
+    assert!(prune(&store, &keep("1")).is_err());
+    assert!(
+        store.delete("kept/data/merged.zst").is_err()
+            && store.create("kept/data/new", b"").is_err()
+    );
+    assert!(store.get("kept/data/merged.zst", 9).is_err() && store.get("sent/link", 9).is_err());
+    assert_eq!(std::fs::read_dir(leeds).unwrap().count(), 1);
+}
+
+/// Each backup rewrites every block, and some lie on `000001-x` and not on the one before.
+fn busy(bases: &[usize]) -> World {
+    let (mut world, mut rng) = (World::default(), Rng::with_seed(1));
+    for (day, base) in (2..).map(|it| it / 2).zip(bases) {
+        let plan = world.plan(
+            Some(format!("{base:06}-x")).filter(|_| *base > 0).as_deref(),
+            day,
+            &mut rng,
+        );
+        let image = world.images.get_mut(&plan.name).unwrap();
+        image.extend((0..if *base > 0 { BLOCKS / 8 } else { BLOCKS }).map(|at| (at, rng.u8(1..))));
+        assert!(world.begin(&plan));
+        world.finish(&plan, true);
+    }
+    world
+}
+
+/// Of the blocks in all packs.
+fn stored_blocks(objects: &Objects) -> usize {
+    let size = |it: &Vec<u8>| zstd::decode_all(&it[..]).map_or(0, |it| it.len() / BLOCK);
+    objects.lock().unwrap().iter().filter(|it| it.0.contains("/data/")).map(|it| size(it.1)).sum()
+}
+
+/// Q49.
+#[test]
+fn a_prune_needs_room_for_one_full_backup_and_leaves_nothing_if_it_has_less() {
+    let line = Vec::from_iter(0..24);
+    for (world, rules) in [(busy(&line), "1,12d"), (busy(&[0, 1, 1, 1, 1]), "1")] {
+        let before = stored_blocks(&world.objects);
+        for room in [0, usize::try_from(BLOCKS).unwrap()] {
+            let objects = world.objects.clone();
+            let store = world.meddled(move |request| match request {
+                Request::Create(key, _)
+                    if key.contains("/data/") && stored_blocks(&objects) > before + room =>
+                {
+                    Some(Err(anyhow::anyhow!("the store is full")))
+                }
+                _ => None,
+            });
+            assert!(prune(&store, &keep(rules)).is_ok() || room == 0);
+            assert!(stored_blocks(&world.objects) <= before);
+            world.assert_whole();
+        }
+        assert!(!world.catalogue().ledger.removed.is_empty());
+    }
+}
+
+/// Q49, which is open for such a store: the lock and the ledger come before any deletion.
+#[test]
+#[should_panic(expected = "the store is full")]
+fn a_store_that_takes_no_write_at_all_can_be_pruned() {
+    let world = World::line([1]);
+    let full = world.meddled(|it| {
+        matches!(it, Request::Create(..)).then(|| Err(anyhow::anyhow!("the store is full")))
+    });
+    prune(&full, &keep("1")).unwrap();
+}
+
+/// Q49.
+#[test]
+fn a_restore_goes_on_through_a_prune_at_any_request() {
+    let start = World::line([1, 2, 3, 4]);
+    for moment in 0..30 {
+        let (world, requests) = (start.fork(), AtomicUsize::new(0));
+        let office = world.store();
+        let store = world.store_with(move || {
+            (requests.fetch_add(1, Ordering::Relaxed) == moment)
+                .then(|| prune(&office, &keep("1")).unwrap());
+            Ok(())
+        });
+        let (chain, mut image) = (Catalogue::load_chain(&store, "000004-x").unwrap(), Image::new());
+        read::image(&store, &chain, chain.choose(Some("000004-x")).unwrap(), |offset, data| {
+            let blocks = (offset / BLOCK as u64..).zip(data.chunks(BLOCK));
+            blocks.for_each(|(at, block)| assert_eq!(image.insert(at, block[0]), None));
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(image, world.images["000004-x"], "at {moment}");
+    }
+}
