@@ -457,6 +457,37 @@ fn a_layer_is_the_same_with_or_without_its_bases_snapshot() {
     }
 }
 
+/// Q201. A new disk between the two readings shares other blocks between the snapshots.
+#[test]
+fn a_backup_is_right_though_its_two_readings_of_changes_name_different_blocks() {
+    /// Its reading of that snapshot names all of its data.
+    struct Unshared<'a>(&'a World, &'a str);
+    impl Source for Unshared<'_> {
+        fn read(
+            &self,
+            id: &str,
+            since: Option<&str>,
+            visit: &mut dyn FnMut(Range<u64>, Found) -> Result<()>,
+        ) -> Result<()> {
+            self.0.read(id, since.filter(|_| id != self.1), visit)
+        }
+    }
+    for unshared in ["000003-x", "000004-x"] {
+        let mut world = World::line(0..3);
+        let plan = world.plan(Some("000003-x"), 3, &mut Rng::with_seed(1));
+        let (old, mut image) = (&world.images["000003-x"], world.images["000003-x"].clone());
+        image.insert(*old.keys().next().unwrap(), 7);
+        world.images.insert(plan.name.clone(), image);
+        assert!(world.begin(&plan));
+        let (source, files) =
+            (Unshared(&world, unshared), [("audit.log".into(), b"entries".into())]);
+        let activity = Activity::default();
+        send::finish(&world.store(), &world.catalogue(), &plan, (&source, true), &files, &activity)
+            .unwrap();
+        world.assert_whole();
+    }
+}
+
 #[test]
 fn one_node_gets_each_claim_and_a_prune_keeps_them_until_the_backup_is_whole() {
     let (mut world, mut rng) = (World::line([0]), Rng::with_seed(1));

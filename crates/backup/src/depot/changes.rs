@@ -4,7 +4,8 @@
 //! therefore goes on where it was.
 
 use std::iter::Peekable;
-use std::sync::mpsc;
+use std::ops::Range;
+use std::sync::{Mutex, mpsc};
 use std::thread::Scope;
 
 use anyhow::Result;
@@ -20,9 +21,38 @@ const READS_AHEAD: usize = 256;
 /// The base's blocks that are not zeros, in order, each with its sum.
 type Sums<'a> = Box<dyn Iterator<Item = Result<(u64, Digest)>> + 'a>;
 
+/// The base's sums must come from the target.
 #[derive(Debug, thiserror::Error)]
-#[error("a block of the last backup's snapshot is unreadable")]
-pub(super) struct UnreadableBase;
+#[error("the last backup's snapshot does not show what has changed")]
+pub(super) struct UnusableBase;
+
+/// Stands for the blocks that a reading of changes has named, however it has divided them.
+///
+/// A node also names blocks that are equal, and which ones depends on its disk. So the readings of the two
+/// snapshots may name different blocks, and can be compared only if they do not.
+pub(super) struct Named {
+    /// Of the smaller snapshot.
+    end: u64,
+    total: Mutex<Digest>,
+}
+
+impl Named {
+    pub(super) fn below(end: u64) -> Named {
+        Named { end, total: Digest(0).into() }
+    }
+
+    pub(super) fn add(&self, blocks: &Range<u64>) {
+        let hash = |at: u64| {
+            Digest::of_sums(&blake3::hash(&at.min(self.end).to_le_bytes()).as_bytes()[..SUM])
+        };
+        let mut total = self.total.lock().expect("nothing panics with it");
+        *total = total.plus(hash(blocks.end)).minus(hash(blocks.start));
+    }
+
+    pub(super) fn total(&self) -> Digest {
+        *self.total.lock().expect("nothing panics with it")
+    }
+}
 
 pub(super) struct Comparison<'a> {
     old: Peekable<Sums<'a>>,
@@ -56,17 +86,21 @@ impl<'a> Comparison<'a> {
         scope: &'a Scope<'a, '_>,
         source: &'a impl Source,
         [old, new]: [&'a str; 2],
+        named: &'a Named,
     ) -> Comparison<'a> {
         let (batches, received) = mpsc::sync_channel(READS_AHEAD);
         scope.spawn(move || {
-            let outcome = source.read(old, Some(new), &mut |blocks, found| match found {
-                Found::Data(data) => {
-                    let sums = blocks.zip(data.chunks(BLOCK));
-                    let sums = sums.map(|(at, block)| (at, format::sum(at, block))).collect();
-                    Ok(batches.send(Ok(sums))?)
+            let outcome = source.read(old, Some(new), &mut |blocks, found| {
+                named.add(&blocks);
+                match found {
+                    Found::Data(data) => {
+                        let sums = blocks.zip(data.chunks(BLOCK));
+                        let sums = sums.map(|(at, block)| (at, format::sum(at, block))).collect();
+                        Ok(batches.send(Ok(sums))?)
+                    }
+                    Found::Zeros => Ok(()),
+                    Found::Unreadable => Err(UnusableBase.into()),
                 }
-                Found::Zeros => Ok(()),
-                Found::Unreadable => Err(UnreadableBase.into()),
             });
             let _unless_nobody_compares_any_more = outcome.map_err(|it| batches.send(Err(it)));
         });

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 
-use super::changes::{Comparison, UnreadableBase};
+use super::changes::{Comparison, Named, UnusableBase};
 use super::claim::Activity;
 use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
@@ -54,7 +54,8 @@ pub(crate) fn finish(
     let folder = plan.folder();
     let (layer, digest, unreadable_blocks) =
         match send_layer(store, catalogue, plan, (source, has_base), activity) {
-            Err(error) if error.is::<UnreadableBase>() => {
+            Err(error) if error.is::<UnusableBase>() => {
+                eprintln!("All of the volume is read, since {error}.");
                 send_layer(store, catalogue, plan, (source, false), activity)?
             }
             outcome => outcome?,
@@ -101,9 +102,13 @@ fn send_layer(
     activity: &Activity,
 ) -> Result<(Layer, Digest, u64)> {
     let (folder, mut unreadable_blocks) = (plan.folder(), 0);
+    let base = plan.base.as_ref().and_then(|it| catalogue.get(it));
+    let shared_blocks = base.map_or(0, |it| it.plan.size_bytes / BLOCK as u64);
+    let [in_old, in_new] = [shared_blocks; 2].map(Named::below);
     let mut read = |since, put: &mut dyn FnMut(u64, &[u8]) -> Result<()>| {
         source.read(&plan.source, since, &mut |blocks, found| {
             activity.has_read()?;
+            in_new.add(&blocks);
             match found {
                 Found::Data(data) => put(blocks.start, data)?,
                 Found::Zeros => {}
@@ -115,7 +120,7 @@ fn send_layer(
             Ok(())
         })
     };
-    let Some(base) = plan.base.as_ref().and_then(|it| catalogue.get(it)) else {
+    let Some(base) = base else {
         let (layer, digest) = write_layer(store, &folder, false, |packer| {
             read(None, &mut |first, data| packer.put(first, data))
         })?;
@@ -124,7 +129,7 @@ fn send_layer(
     let since = Some(base.plan.source.as_str()).filter(|_| has_base);
     let (layer, digest) = std::thread::scope(|scope| {
         let mut comparison = match since {
-            Some(old) => Comparison::with_snapshot(scope, source, [old, &plan.source]),
+            Some(old) => Comparison::with_snapshot(scope, source, [old, &plan.source], &in_old),
             None => {
                 let sweep = read::sweep(store, catalogue, &base.plan.name, Reading::Sums)?;
                 Comparison::with_target(sweep)
@@ -137,6 +142,7 @@ fn send_layer(
         let unread = since.map_or(Digest(0), |_| base.digest.minus(comparison.removed));
         anyhow::Ok((layer, unread.plus(comparison.added)))
     })?;
+    ensure!(since.is_none() || in_old.total() == in_new.total(), UnusableBase);
     Ok((layer, digest, unreadable_blocks))
 }
 
