@@ -20,6 +20,9 @@ And a memo that was found out by its time of change alone did not keep the node 
 - A stamp that cannot be written or synced is replaced, or else removed. One that has lost its name, as when its directory is moved, is emptied. If that fails too, the save fails, and health says `MEMO_LATE`.
 - Any memo that is found out makes the store's files count as copies. So the node serves nothing alone until it meets its peer, or gets `accept`.
 
+The first version kept the stamp open on a disk that had failed. That disk could then not be unmounted, and no save to its successor succeeded. An independent tester found this.
+The stamp is now let go after any error, as the memo is.
+
 ## What was run
 
 Real daemons had two ext4 disks each, which dropped or tore their unflushed writes. The power failed just after a sale, or 2 s after a kill, or just after the stamp and the echo had been synced in the burst.
@@ -37,7 +40,7 @@ Release 0.3.0 takes a trailing stamp for exact, so the gap is open if it makes t
 
 ## Tests
 
-In `stamp.rs`, the last four. In the memo's own tests, `a_stamp_that_saves_no_longer_reach` and `a_stamp_that_cannot_be_written_is_replaced`.
+In `stamp.rs`, the last four. In the memo's own tests, `a_stamp_that_saves_no_longer_reach`, `no_file_stays_open` and `a_stamp_that_cannot_be_written_is_replaced`.
 
 ## Cost
 
