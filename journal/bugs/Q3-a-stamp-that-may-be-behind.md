@@ -18,10 +18,10 @@ And a memo that was found out by its time of change alone did not keep the node 
 - A stamp that may be behind vouches for nothing. The echo names the boot, since a `sync` takes it to the disk too.
 - The one exception takes a recorded fact: the store has a note from half a second after the memo's last save. The node then ran on while the memo's disk was out, and its own writes explain the file's time.
 - A stamp that cannot be written or synced is replaced, or else removed. One that has lost its name, as when its directory is moved, is emptied. If that fails too, the save fails, and health says `MEMO_LATE`.
-- Any memo that is found out makes the store's files count as copies. So the node serves nothing alone until it meets its peer, or gets `accept`.
+- Any memo that was changed after its last save, with nothing to vouch for it, makes the store's files count as copies. So the node serves nothing alone until it meets its peer, or gets `accept`.
 
 The first version kept the stamp open on a disk that had failed. That disk could then not be unmounted, and no save to its successor succeeded. An independent tester found this.
-The stamp is now let go after any error, as the memo is.
+The stamp is now let go after any error, as the memo is. That tester also saw that a time from long before the last save counted as a change, though a power loss after a day's rest leaves just that. It no longer stops sales.
 
 ## What was run
 
@@ -40,7 +40,7 @@ Release 0.3.0 takes a trailing stamp for exact, so the gap is open if it makes t
 
 ## Tests
 
-In `stamp.rs`, the last four. In the memo's own tests, `a_stamp_that_saves_no_longer_reach`, `no_file_stays_open` and `a_stamp_that_cannot_be_written_is_replaced`.
+In `stamp.rs`, the last four. In the memo's own tests, `a_stamp_that_saves_no_longer_reach`, `no_file_stays_open`, `a_power_loss_at_the_first_sale_after_a_long_rest` and `a_stamp_that_cannot_be_written_is_replaced`.
 
 ## Cost
 
@@ -48,4 +48,4 @@ Nothing for a write. Three cases now pass for a restore, which errs on the safe 
 
 - Both disks stall or are frozen for over a second in a burst, and the machine goes down just as a write to the memo lands.
 - The memo alone is touched after a power loss in a burst.
-- The memo is put back or copied with its stamp, beside data that is current. That was reported before too, but the node sold on alone.
+- The memo is put back, copied with its stamp or moved a second time, beside data that is current. That was reported before too, but the node sold on alone.
