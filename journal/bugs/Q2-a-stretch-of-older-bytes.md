@@ -24,6 +24,8 @@ Three kinds of older bytes passed their checksums.
 
 A number of its own for each attempt at a dump was not built. It would leave the appends, which need a second rule.
 
+By reading, one stretch that takes both the superblocks and a part of the checkpoint or the log, as neighbours on the disk, would still stop the start.
+
 ## Tests
 
 `a_stretch_of_any_file_that_reads_as_it_did_earlier_costs_only_the_data_in_it` and `older_superblocks_stop_neither_a_start_nor_a_salvage`. With 60 seeds, 2,370 of the first one's stretches failed before.

@@ -15,6 +15,8 @@ While dumps were refused, the journal filled its file, and then the log its zone
 
 While dumps are refused, the store keeps the contents as of its last commit. If the journal is refused too, a dump may begin from those.
 
+By reading, a batch that is stuck before the first dump is refused still has no such contents. No run has shown that.
+
 ## Test
 
 `a_full_disk_does_not_leave_the_next_commit_and_the_next_dump_waiting_for_each_other`.
