@@ -36,6 +36,11 @@ A thief has all that the depot has, so no proof tells his record from a true one
 | Keep each backup for some days, whatever the rules | `--keep 1` would no longer make room, and scripts expect it to |
 | **Three days, if the rules reach back that far; and the last of each side for ever** | Chosen. Adding a rule never keeps less |
 
+## What the tests catch
+
+The seeded test at first ended a turn at any request, and found none of three planted faults: nearly all requests are for data. It now ends turns mostly at records and the ledger,
+and finds a prune that overlooks a new plan. It does not find one that leaves an edition's number open; `no_write_of_a_killed_prune` does. No test fails without `Ledger::check_latest`.
+
 ## Room
 
 A removed backup may stay as a base, unlisted. That makes the decision one write, and the merging a matter of room alone, which any later prune can finish.

@@ -42,6 +42,18 @@ fn a_token_makes_the_other_node_once_even_after_a_restart() {
     assert_refused(&third, &[&token], "has been used");
 }
 
+/// Q204.
+#[test]
+fn a_node_that_joins_is_told_that_it_sends_no_backups() {
+    let (pair, _) = without_b();
+    let target = format!("file://{}/office", text(pair.scratch()));
+    let set = ["backup", "set", text(&pair.a.settings.dir), "--to", &target];
+    tool(BINARY, &set);
+    let joined = pair.b.run("join", &[&pair.a.run("invite", &[]).ok()]);
+    assert!(joined.stderr.contains(&target) && joined.stderr.contains("backup set"), "{joined:?}");
+    joined.ok();
+}
+
 #[test]
 fn a_token_that_is_cut_short_replaced_or_old_makes_nothing() {
     let (pair, _) = without_b();

@@ -26,6 +26,8 @@ use super::setup;
 
 const LONGEST_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Among the settings that a token leaves out, since it carries no key of the store.
+const BACKUPS: &str = "backups";
 const ASK_AGAIN: &str = "run `twinvol invite DIR` on the other node for a new one";
 
 #[derive(Args)]
@@ -101,8 +103,11 @@ pub(super) fn invite(Invite { place, address, valid_for }: Invite) -> Result<()>
         let expires_unix_seconds = (units::unix_time() + valid_for).as_secs();
         directory.set_invitation(&Invitation { key: key.public(), expires_unix_seconds })?;
         setup::reload(directory)?;
-        let (secret, left_out) = (key.to_text(), counterpart::left_out(&own, &settings));
+        let (secret, mut left_out) = (key.to_text(), counterpart::left_out(&own, &settings));
         let options = String::from_iter(left_out.keys().map(|it| format!(" --{it} HOST:PORT")));
+        if let Ok(backups) = twinvol_backup::depot::Settings::load(directory) {
+            left_out.insert(BACKUPS.into(), backups.to.to_string());
+        }
         say!("{}", Token { secret, expires_unix_seconds, host: own.node, settings, left_out });
         eprintln!(
             "Run `twinvol join DIR TOKEN{options}` on the other server. The token works once, for {}, for whoever has it.",
@@ -184,6 +189,12 @@ pub(super) fn join(args: Join) -> Result<()> {
                 crate::shell_word(&directory)
             );
         }
+    }
+    if let Some(target) = token.left_out.get(BACKUPS) {
+        eprintln!(
+            "WARNING: {} sends backups to {target}, and this node sends none until you run `twinvol backup set` here.",
+            token.host
+        );
     }
     Ok(())
 }
