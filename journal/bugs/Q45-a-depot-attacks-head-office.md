@@ -14,12 +14,11 @@ The recipe did arithmetic on a pack's text. Every object could decompress to 1 G
 ## Fix
 
 The recipe matches each name, key and line against a pattern, and refuses links. Each kind of object has a limit, and a record or a layer may decompress only to a multiple of what is stored.
-All records together have 1 GiB. A pack's runs are read one by one, and a restored file waits on disk. A folder's paths are opened part by part, through no link.
+All records together have 1 GiB, and all layers 256 MiB beyond what the objects at the target account for. A pack's runs are read one by one, and a restored file waits on disk. A folder's paths are opened part by part, through no link.
 
 ## Cost
 
-A target whose `sent` or `kept` is a link is refused. A record can name an audit log of 5 GiB. Layers have no limit in total, so a thief who stores some hundred MB of them can still
-exhaust a small machine's `check` and `prune`, though not a restore by name.
+A target whose `sent` or `kept` is a link is refused. A record can name an audit log of 5 GiB. A thief's objects can still make `check` and `prune` fail until they are dropped or deleted.
 
 ## Test
 

@@ -35,7 +35,7 @@ pub fn check(store: &Store, catalogue: &Catalogue) -> Result<Faults> {
     let bases = Vec::from_iter(records.iter().map(|it| it.plan.base.as_ref().map(|it| places[it])));
     let chain = |top: usize| std::iter::successors(Some(top), |&it| bases[it]);
 
-    let layers = in_parallel(&records, |it| Damaged::catch(store.layer(it)))?;
+    let layers = store.layers(&records)?;
     let lost =
         layers.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref().err()?.clone())));
     let mut damage = HashMap::<_, _>::from_iter(lost);

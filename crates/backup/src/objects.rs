@@ -3,13 +3,15 @@
 
 use std::io::{ErrorKind, Read};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{BLOCK, KEPT_DATA, Layer, Record, VERSION, compress, key_of, owner};
-use crate::store::{Damaged, Store};
+use crate::in_parallel;
+use crate::store::{Damaged, SENT_DATA, Store};
 
 /// A file that only grows sends only its last piece again.
 pub(crate) const PIECE_BYTES: usize = 128 << 10;
@@ -18,6 +20,9 @@ pub(crate) const MOST_PACK_BYTES: u64 = 16 << 20;
 const MOST_LAYER_BYTES: u64 = 1 << 30;
 /// Layers that are stored in more are read one at a time.
 const LARGE_LAYER_BYTES: u64 = 1 << 20;
+/// All layers together may have this, and so much for each object at the target.
+const SPARE_LAYER_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
+const LAYER_BYTES_PER_OBJECT: u64 = 512;
 /// It names an audit log of 5 GiB.
 const MOST_RECORD_BYTES: u64 = 4 << 20;
 const MOST_RECORD_VALUES: u64 = 1 << 16;
@@ -105,7 +110,31 @@ impl Store {
         Ok(())
     }
 
+    /// Of records that anybody may have written. Together they may name little more than the target has.
+    pub(crate) fn layers(&self, records: &[&Record]) -> Result<Vec<Result<Layer, Damaged>>> {
+        let (total, listed) = (AtomicU64::new(0), Mutex::new(None));
+        let admit = |bytes| {
+            let total = total.fetch_add(bytes, Ordering::Relaxed) + bytes;
+            let Some(excess) = total.checked_sub(SPARE_LAYER_BYTES) else { return Ok(()) };
+            let mut listed = listed.lock().expect("nothing panics with it");
+            if listed.is_none() {
+                *listed = Some((self.list(SENT_DATA)?.len() + self.list(KEPT_DATA)?.len()) as u64);
+            }
+            ensure!(
+                Some(excess / LAYER_BYTES_PER_OBJECT) <= *listed,
+                "the backups name far more objects than the target has; pass --drop to `twinvol backup prune` \
+                 for each that the depot did not send"
+            );
+            Ok(())
+        };
+        in_parallel(records, |it| Damaged::catch(self.layer_if(it, admit)))
+    }
+
     pub(crate) fn layer(&self, record: &Record) -> Result<Layer> {
+        self.layer_if(record, |_| Ok(()))
+    }
+
+    fn layer_if(&self, record: &Record, admit: impl Fn(u64) -> Result<()>) -> Result<Layer> {
         static ONE_LARGE: Mutex<()> = Mutex::new(());
         let key = &record.layer;
         // Or any number of small records could name one large layer.
@@ -119,8 +148,9 @@ impl Store {
             stored => stored?,
         };
         let most_bytes = in_proportion(if is_own { &stored } else { &[] }).min(MOST_LAYER_BYTES);
-        let layer: Option<Layer> =
-            serde_json::from_slice(&verified(key, &stored, most_bytes)?).ok();
+        let json = verified(key, &stored, most_bytes)?;
+        admit(json.len() as u64)?;
+        let layer: Option<Layer> = serde_json::from_slice(&json).ok();
         let is_in_order = |Layer { packs }: &Layer| {
             packs.iter().flat_map(|it| [it.blocks.start, it.blocks.end]).is_sorted()
                 && packs.iter().all(|it| it.blocks.end <= record.plan.size_bytes / BLOCK as u64)

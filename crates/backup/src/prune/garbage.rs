@@ -26,8 +26,8 @@ pub(super) struct Named(HashSet<String>);
 
 impl Named {
     pub(super) fn by(store: &Store, catalogue: &Catalogue) -> Result<Named> {
-        let records = Vec::from_iter(catalogue.all.values().map(|it| &it.record));
-        let layers = in_parallel(&records, |it| store.layer(it))?;
+        let records = Vec::from_iter(catalogue.all.values().map(|it| &*it.record));
+        let layers = store.layers(&records)?.into_iter().collect::<Result<Vec<_>, _>>()?;
         let counted = catalogue.records().into_iter().flat_map(|it| it.pieces());
         let keys = layers.iter().flat_map(|it| it.keys()).chain(records.iter().map(|it| &it.layer));
         Ok(Named(keys.chain(counted).cloned().collect()))

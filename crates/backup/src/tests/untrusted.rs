@@ -348,6 +348,21 @@ fn each_kind_of_object_has_a_limit() {
         assert_eq!(world.restore("000001-x").unwrap(), world.images["000001-x"]);
     }
 
+    let (many, mut drop) = (start.fork(), Vec::new());
+    let pack = serde_json::json!({"blocks": 0..0, "data": "", "sums": "", "bytes": 0});
+    let layer = serde_json::json!({"packs": vec![pack; 100]}).to_string();
+    let layer = many.store().save("sent/data/000002-x", layer.as_bytes()).unwrap();
+    for name in (2..40).map(|it| format!("{it:06}-x")) {
+        let plan = Plan { name: name.clone(), ..real.plan.clone() };
+        let record = Record { plan, layer: layer.clone(), ..real.clone() };
+        many.put(&record_key(&name, 0), &serde_json::to_vec(&record).unwrap());
+        drop.push(name);
+    }
+    let refusal = check(&many.store(), &many.catalogue()).unwrap_err();
+    assert!(refusal.to_string().contains("far more objects"), "{refusal}");
+    prune(&many.store(), &Wish { drop, ..keep("1") }).unwrap();
+    many.assert_whole();
+
     for number in 2..600 {
         let plan = Plan {
             name: format!("{number:06}-x"),
