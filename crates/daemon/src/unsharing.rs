@@ -159,7 +159,10 @@ impl Worker {
     /// The files are open only for so long, so that a disk that has failed can be unmounted.
     fn survey(&self) -> io::Result<Survey> {
         let open = |file: File| OpenOptions::new().write(true).open(self.data.join(file.name()));
-        let files = File::ALL.into_iter().map(open).collect::<io::Result<Vec<_>>>()?;
+        // A store that has started on a full disk may lack its twins.
+        let is_there = |it: &File| !File::TWINS.contains(it) || self.data.join(it.name()).exists();
+        let files =
+            File::ALL.into_iter().filter(is_there).map(open).collect::<io::Result<Vec<_>>>()?;
         if identity(&files[File::Blocks as usize].metadata()?) != self.identity {
             return Err(io::ErrorKind::NotFound.into());
         }
