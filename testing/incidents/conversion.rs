@@ -149,3 +149,43 @@ fn an_attached_disk_of_an_older_format_is_converted_only_if_it_is_this_nodes() {
     pair.a.stop();
     assert_eq!(exported(&pair.a), VOLUME);
 }
+
+/// Q15.
+#[test]
+fn the_twins_that_a_full_xfs_had_no_room_for_are_created_once_it_has() {
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = unpack("310ae4ea-diverged");
+    move_data(&pair.a, &disk.join("data"));
+    let fill = "for _ in 1 2 3; do cat /dev/zero >>$0; sync -f $0; done; n=0; while touch $0$((n += 1)); do :; done";
+    tool("bash", &["-c", fill, text(&disk.join("ballast"))]);
+    pair.a.start();
+    assert!(!disk.join("data/log-twin").exists());
+    disk.make_room();
+    // A conversion that finds too little room waits for a minute.
+    let has_room =
+        |status: &serde_json::Value| status["space"]["room_bytes"].as_u64() > Some(100 * MIB);
+    pair.a.wait_until("it has seen the room", twinvol_rig::PATIENCE, has_room);
+    pair.b.start();
+    pair.a.wait_until("it has format 8", 3 * twinvol_rig::PATIENCE, |it| it["store_format"] == 8);
+    pair.a.kill();
+    pair.a.start();
+    assert_eq!(["store_format", "damaged_blocks_total"].map(|it| pair.a.count(it)), [8, 0]);
+    pair.a.stop();
+    assert_eq!(exported(&pair.a), VOLUME);
+}
+
+/// Q16.
+#[test]
+fn a_node_that_may_go_back_to_the_last_release_takes_no_site() {
+    let pair = unpack("310ae4ea-diverged");
+    let set = || pair.a.run("set", &["site=york"]);
+    assert_mentions(&set().refused(), "0.3.0 does not start");
+    pair.a.start();
+    assert_mentions(&set().refused(), "0.3.0 does not start");
+    assert!(
+        !fs::read_to_string(pair.a.settings.dir.join("twinvol.toml")).unwrap().contains("\nsite")
+    );
+    pair.b.start();
+    pair.a.wait_until("it has format 8", twinvol_rig::PATIENCE, |it| it["store_format"] == 8);
+    set().ok();
+}

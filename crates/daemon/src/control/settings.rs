@@ -10,7 +10,7 @@ use twinvol_admin::control::admin::Roster;
 use twinvol_admin::tls::{Credentials, Door};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::changes::{
-    Assignment, Former, Values, abridge, changed_keys, is_abridged,
+    Assignment, Former, UPGRADE_FIRST, Values, abridge, changed_keys, is_abridged,
 };
 use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::settings::Settings;
@@ -20,6 +20,9 @@ use crate::handle::{Call, Handle};
 use crate::link::Routes;
 use crate::listening;
 use crate::machine::Machine;
+
+/// Of the store.
+const FORMAT_OF_0_4_0: u32 = 8;
 
 /// How much of the file is taken up. Root may have edited it for the next start, and no remote caller
 /// may put that into effect, or be named for it.
@@ -152,6 +155,11 @@ fn take_up(
         return Ok(());
     }
     ensure!(old.identity() == new.identity(), "volume, node and size cannot be changed");
+    if new.bars_way_back_from(old) {
+        let status = handle.call(Call::Report).wait()?.status;
+        let readable = status.formats.map_or(0, |it| it.store).max(status.store_format);
+        ensure!(status.peer.is_none() || readable >= FORMAT_OF_0_4_0, UPGRADE_FIRST);
+    }
     let can_record = handle.call(|answer| Call::CanRecordSettings(acts, answer)).wait()?;
     ensure!(can_record, Refusal::AuditBacklog);
     let routes =

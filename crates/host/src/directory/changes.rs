@@ -123,10 +123,19 @@ pub fn check_for_afar(assignments: &[Assignment]) -> Result<()> {
     assign(ANY_NODE, assignments).map(drop)
 }
 
+/// Why [`Settings::bars_way_back_from`] is refused.
+pub const UPGRADE_FIRST: &str = "twinvol 0.3.0 does not start with the setting `site`, and this node may have to \
+    go back to that; set it once both nodes run this release, and are linked";
+
 impl Settings {
     /// These, with nothing else changed.
     pub fn with(&self, assignments: &[Assignment]) -> Result<Settings> {
         Settings::from_toml(&assign(&toml_edit::ser::to_string(self)?, assignments)?)
+    }
+
+    /// It has gained a key that release 0.3.0 refuses.
+    pub fn bars_way_back_from(&self, old: &Settings) -> bool {
+        self.site.is_some() && old.site.is_none()
     }
 
     /// All of which a change is audited.
