@@ -34,6 +34,8 @@ pub(super) struct Marks {
     /// Only if the marks show what the peer lacks.
     pub(super) tally: Option<Tally>,
     untallied: BlockSet,
+    /// The tally is made from the map, and is no estimate.
+    is_exact: bool,
     /// The peer keeps the changed blocks that it has, and whether it has been told so.
     pub(super) are_kept: bool,
     has_begun: bool,
@@ -61,6 +63,7 @@ impl Marks {
             true => in_flight.intersection(versions.changed()).union(versions.set(Set::Unsent)),
             false => versions.changed().clone(),
         };
+        let is_exact = marks_hold && versions.must_count_changed();
         let known_holes = versions.holes_handed_over.filter(|_| are_kept);
         let untallied = if known_holes.is_some() { &changed } else { versions.changed() }.clone();
         let tally = marks_hold.then(|| {
@@ -87,14 +90,17 @@ impl Marks {
             peers_tip: met.peers_tip.clone(),
             tally,
             untallied,
+            is_exact,
             are_kept,
             has_begun: false,
         }
     }
 
-    /// They take more than one slice.
+    /// They take more than one slice, or wait for the map.
     pub(super) fn are_many(&self, versions: &Versions) -> bool {
-        self.unlisted.is_some() || versions.changed().len() > versions.config().slice_blocks
+        self.is_exact
+            || self.unlisted.is_some()
+            || versions.changed().len() > versions.config().slice_blocks
     }
 
     fn is_empty(&self) -> bool {
@@ -123,6 +129,16 @@ impl Marks {
     /// Sends a slice. True if that was the last, after which nothing may be written alone.
     pub(super) fn send_next(&mut self, versions: &mut Versions, out: &mut Out) -> bool {
         let slice_blocks = versions.config().slice_blocks;
+        if let Some(tally) = self.tally.as_mut().filter(|_| self.is_exact)
+            && !self.untallied.is_empty()
+        {
+            if let Some([data_blocks, holes]) = versions.take_and_count(&mut self.untallied) {
+                tally.data_blocks += data_blocks;
+                tally.holes += holes;
+                out.resume(Work::Marks);
+            }
+            return false;
+        }
         if self.is_empty() && self.unacknowledged == 0 {
             let is_last = self.fresh.len() <= slice_blocks || self.rounds == MAX_ROUNDS;
             self.next_round();
