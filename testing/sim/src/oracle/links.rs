@@ -445,8 +445,20 @@ impl Oracle {
         }
     }
 
+    /// A half-filled volume is no version, so it may leave its writes to the peer's copies.
+    pub(super) fn leave_writes_to_copies(&mut self, side: Side) {
+        if let Some(theirs) = self.peers(side).filter(|_| self.nodes[side].disk.empty) {
+            let mut kept = Pieces::default();
+            let copies = theirs.copies.iter().filter_map(|id| self.copies.get(id));
+            copies.for_each(|copy| kept.add(&copy.version.has));
+            let kept = kept.without(&theirs.volume.may_have);
+            self.nodes[side].disk.volume.has.remove(&kept);
+        }
+    }
+
     /// `side` gives way to its peer without an operator, so the peer must have all that it has.
     fn check_may_follow(&mut self, side: Side) {
+        self.leave_writes_to_copies(side);
         let theirs = self.peers(side).unwrap_or_else(|| panic!("{side} follows nobody"));
         let ours = &self.nodes[side].disk;
         let mut waived = self.passing_for_in_flight(side, theirs);

@@ -424,3 +424,29 @@ fn what_had_arrived_of_that_copy_outlasts_the_other_disk_and_the_rest_is_a_loss(
     pair.run_for(millis(3000));
     assert_eq!(kept(&mut pair), before);
 }
+
+/// Q11.
+#[test]
+fn a_node_that_is_being_filled_follows_a_promote_with_no_loss() {
+    for is_cut in [false, true] {
+        let mut pair = diverged_pair(1);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.heal_and_settle();
+        pair.empty_disk(B);
+        pair.start(B);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        let sale = pair.write(B, 7);
+        is_cut.then(|| pair.cut_link());
+        promote(&mut pair, A, copy, false).unwrap();
+        let promoted = volume(&mut pair, A);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            assert_eq!(volume(&mut pair, side), promoted);
+            assert!(is_kept(&mut pair, side, 7, sale));
+            assert!(pair.status(side).losses.is_empty());
+        }
+    }
+}
