@@ -220,3 +220,19 @@ fn a_diverged_node_whose_disk_is_out_is_not_told_to_bring_back_a_peer_that_is_th
         assert!(!status["findings"].to_string().contains("bring that node back"), "{status}");
     }
 }
+
+#[test]
+fn a_diverged_node_whose_disk_fails_does_not_send_its_clients_to_the_other_version() {
+    wait_for_turn();
+    let disk = FaultyDisk::new();
+    let pair = crate::failed_disk::with_data_in(depot(), twinvol_rig::Side::A, &disk.join("data"));
+    let [on_a, _] = diverge_by_turns(&pair, 0..10, 100..110);
+    pair.wait_for_replicas();
+    let mut client = pair.a.client();
+    disk.fail();
+    let _it_may_fail_or_wait = client.write(200 * BLOCK, &[1; 4096]);
+    pair.a.wait_for("failed");
+    let advice = pair.a.run("status", &[]).stdout.split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(advice.contains("`twinvol promote`") && !advice.contains("Move clients"), "{advice}");
+    on_a.assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "a")), "the replica");
+}

@@ -371,9 +371,17 @@ pub fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
                 "See to this disk. If it must be repaired or replaced, then run `twinvol attach`.",
             ),
         ),
+        State::Failed if status.linked || status.changed_blocks > 0 => (
+            "This node's disk is out of service, and the other node's volume may lack its latest writes, \
+             so clients are not served.",
+            Some(
+                "Leave the clients here. Repair this disk, and run `twinvol attach`. Or, if `twinvol \
+                 copies` on the other node lists a whole replica of this volume, stop the clients there \
+                 and `twinvol promote` that replica: this node then serves through it.",
+            ),
+        ),
         State::Failed => (
-            "This node's disk is out of service, and the other node is away or lacks some of its \
-             writes, so clients are not served.",
+            "This node's disk is out of service, and the other node is away, so clients are not served.",
             Some(
                 "Move clients to the other node, and see to this disk. If it must be repaired or \
                  replaced, then run `twinvol attach`.",
