@@ -256,3 +256,24 @@ fn a_write_that_is_sent_after_the_peer_has_spoken_outlasts_a_stall_in_the_meetin
     pair.hang_disk(A, false);
     [lone, write].into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
 }
+
+/// Q94.
+#[test]
+fn a_follower_stops_beside_steady_sales() {
+    let mut pair = filled_pair(1);
+    Side::BOTH.into_iter().for_each(|side| pair.set_disk_latency(side, millis(5)));
+    let (mut sales, mut stop) = (Vec::new(), None);
+    let has_stopped = (0..1000).any(|tick| {
+        let block = pair.layout().block(tick % 32);
+        sales.push(pair.start_write(A, block));
+        pair.run_for(millis(1));
+        if tick == 100 {
+            stop = Some(pair.start_command(B, twinvol_mirror::Command::Stop));
+        }
+        stop.is_some_and(|it| pair.take_answer(it).is_some())
+    });
+    assert!(has_stopped);
+    sales.into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
+    pair.power_cycle(B);
+    pair.heal_and_settle();
+}

@@ -46,20 +46,18 @@ impl Node {
         self.parts.versions.describe_doubt_copies()
     }
 
-    /// A replica keeps its name while a feed changes it, so this counts those feeds. Whoever reads a
-    /// copy in several requests has seen one moment only if the count has stayed the same.
+    /// It rises when a feed begins to change the replica that had this name. Whoever reads a copy in
+    /// several requests has seen one moment only if it has stayed the same.
     pub fn edition_of(&self, copy: CopyId) -> u64 {
-        self.memory.editions.get(&copy).copied().unwrap_or(0)
+        self.memory.replicas_old_names.contains(&copy).into()
     }
 
-    /// A feed is about to change the replica.
+    /// A feed is about to change the replica. A name stands for one moment, since a tool may reconnect and read on.
     pub(crate) fn begin_edition(&mut self) {
-        let (copies, editions) =
-            (self.parts.versions.describe_copies(false), &mut self.memory.editions);
-        editions.retain(|&id, _| copies.iter().any(|copy| copy.id == id));
-        for replica in copies.iter().filter(|copy| copy.replica) {
-            *editions.entry(replica.id).or_default() += 1;
-        }
+        const REMEMBERED: usize = 64;
+        let names = &mut self.memory.replicas_old_names;
+        names.extend(self.parts.versions.rename_replica());
+        names.drain(..names.len().saturating_sub(REMEMBERED));
     }
 
     /// For how many seconds this node has listed each copy of either kind, by its own clock.
