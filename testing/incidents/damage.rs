@@ -344,7 +344,7 @@ fn the_lone_writes_after_a_ruined_commit_can_be_salvaged() {
     pair.a.try_start().expect_err("a commit is missing");
     assert_mentions(&pair.a.log_tail(1), "export --salvage");
     let image = pair.scratch().join("salvage.img");
-    pair.a.run("export", &[text(&image), "--salvage"]).ok();
+    assert_mentions(&pair.a.run("export", &[text(&image), "--salvage"]).refused(), "incomplete");
     record.assert_in_image(&image);
     let again = pair.a.run("export", &[text(&image), "--salvage", "--overwrite"]);
     assert_mentions(&again.refused(), "replaces no other");
@@ -382,7 +382,7 @@ fn assert_each_salvage_has_the_first_block(pair: &Pair) {
     pair.a.stop();
     let image = pair.scratch().join("salvage.img");
     salvage_around_each_head(&pair.b, &image, |outcome| {
-        outcome.ok();
+        assert!(outcome.code == Some(0) || outcome.stderr.contains("incomplete"), "{outcome:?}");
         let mut sale = [0; 4096];
         File::open(&image).unwrap().read_exact_at(&mut sale, 0).unwrap();
         assert!(sale == [1; 4096], "the image lacks the sale");
@@ -576,6 +576,7 @@ fn a_salvage_around_a_ruined_merge_has_both_sides_sales_or_says_that_it_may_not(
         let mut sale = [0; 4096];
         File::open(&image).unwrap().read_exact_at(&mut sale, 100 * BLOCK).unwrap();
         assert!(sale[..] == on_b.content(100) || outcome.stderr.contains("a merge"), "{outcome:?}");
+        assert!(sale[..] == on_b.content(100) || outcome.code == Some(1), "{outcome:?}");
     });
     pair.b.run("export", &[text(&image), "--cold"]).ok();
     on_b.assert_in_image(&image);

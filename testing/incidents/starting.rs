@@ -190,7 +190,8 @@ fn assert_a_salvage_outlasts_further_starts(pair: &Pair, record: &Record, advice
     pair.a.try_start().expect_err("its store is damaged");
     assert_mentions(&pair.a.log_tail(1), advice);
     let mut export = pair.a.twinvol("export");
-    let mut export = export.args(["-", "--salvage"]).stdout(Stdio::piped()).spawn().unwrap();
+    export.args(["-", "--salvage"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut export = export.spawn().unwrap();
     let (mut output, mut bytes) = (export.stdout.take().unwrap(), vec![0]);
     output.read_exact(&mut bytes).unwrap();
     pair.a.try_start().expect_err("its store is still damaged");
@@ -199,7 +200,10 @@ fn assert_a_salvage_outlasts_further_starts(pair: &Pair, record: &Record, advice
     pair.a.start();
     pair.wait_for("connected");
     output.read_to_end(&mut bytes).unwrap();
-    assert!(export.wait().unwrap().success(), "it gave way to a start that was refused");
+    let ended = export.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(said.contains("Sent "), "it gave way to a start that was refused: {said}");
+    assert_eq!(ended.status.success(), !said.contains("incomplete"), "{said}");
     let image = pair.scratch().join("rescue.img");
     fs::write(&image, bytes).unwrap();
     record.assert_in_image(&image);
