@@ -23,3 +23,8 @@ It is not `unsettled`, since single blocks have no database to recover. The orac
 ## Cost
 
 Each crash or power loss that leaves such a copy needs a release by name, and `fleet audit` exits 1 until then. A write pays nothing. A node of an earlier release does not mark the copies that it makes.
+
+## Beside release 0.3.0
+
+That release lists a marked copy without its mark, and the fleet went by the first node's report. It now prefers the marked one, which has no test yet.
+If only the older node answers, a bulk release still takes the copy.

@@ -1,6 +1,6 @@
 # Q60: The audit leaves out sales that no disk can read
 
-Status: fixed
+Status: fixed, but for two cases
 Found by: an independent tester.
 
 ## How it showed
@@ -23,3 +23,10 @@ A note in the store counts the holes that are logged, so that no retry or restar
 ## Cost
 
 One more note in the store, which earlier releases ignore. A hole on a lone node that an audit sees needs `--accept`, even if the peer mends it later.
+
+## Found by the test of this fix
+
+Writes on a dead disk had no case until somebody accepted their loss. `WRITES_OUT_OF_REACH` now keeps one open. That has no test yet. Two are still open, also without tests:
+
+- A hole in a copy of writes in flight is not on record, since `note_lost` takes only ordinary copies. It gets no alarm and no entry.
+- A lone sale that goes bad in a cut, and is written over before the link returns, gets no entry. If the link returns first, only its own node may log it.

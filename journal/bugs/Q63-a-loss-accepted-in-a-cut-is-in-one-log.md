@@ -14,6 +14,7 @@ A node logged the peer's accepted loss only if it lacked those writes itself.
 ## Fix
 
 It now logs `loss`, `accept_loss` and `found` for writes that it has (`memo/src/accepting.rs`).
+The first fix logged `found` for a dead disk too, as a tester showed: `a_dead_disk_is_not_logged_as_having_come_back`.
 
 ## Tests
 

@@ -413,3 +413,19 @@ fn root_cannot_take_entries_back_by_putting_back_the_store_too() {
     assert!(open(&audit).contains(&"york log unexplained".into()), "{audit:#}");
     assert_mentions(&audit.to_string(), &pin[..32]);
 }
+
+/// Q63.
+#[test]
+fn a_dead_disk_is_not_logged_as_having_come_back() {
+    let pair = Servers::start(depot());
+    pair.limit_resync(PAUSE);
+    pair.separate();
+    Record::written(&pair.a, 0..100);
+    pair.rejoin("resyncing");
+    pair.separate();
+    pair.fail_disk(Side::A);
+    sudo(&pair.b, "alice", "accept", &[]);
+    pair.link().heal();
+    wait_for_both_logs(&pair, "accept_loss");
+    assert!(pair.nodes().iter().all(|node| entries(node, "found").is_empty()));
+}

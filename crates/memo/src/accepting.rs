@@ -184,7 +184,7 @@ impl dyn Keeper {
         accepted.retain(|it| self.is_given_up(it));
         for loss in accepted {
             self.report(Report::LostEarlier(loss.clone()));
-            if self.lacks(&loss) {
+            if self.lacks(&loss) || self.keeping().disk_is_out {
                 self.follow_peers_accept(loss);
             } else {
                 // The peer is about to find these writes on this disk.

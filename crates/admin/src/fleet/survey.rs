@@ -263,8 +263,11 @@ impl Pair {
     pub fn copies(&self) -> Vec<&CopyReport> {
         let mut copies: Vec<&CopyReport> = Vec::new();
         for copy in self.answering().flat_map(|(_, report)| &report.copies) {
-            if copies.iter().all(|listed| listed.id != copy.id) {
-                copies.push(copy);
+            match copies.iter_mut().find(|listed| listed.id == copy.id) {
+                // Release 0.3.0 lists such a copy without its mark.
+                Some(listed) if copy.may_hold_sales && !listed.may_hold_sales => *listed = copy,
+                Some(_) => {}
+                None => copies.push(copy),
             }
         }
         copies

@@ -13,10 +13,12 @@ use crate::fleet::condition::are_diverging;
 use crate::fleet::survey::Pair;
 use crate::report::Report;
 use crate::report::access::{lost_writes, unheard_writes};
-use crate::report::health::{BLOCKS_LOST, MEMO_LOST};
+use crate::report::health::{BLOCKS_LOST, MEMO_LOST, WRITES_OUT_OF_REACH};
 
 /// The id of a divergence that nobody has resolved yet. Its resolve gives it another.
 const NOW: &str = "now";
+/// The same for writes that a disk may yet bring back. Otherwise they become a loss.
+const OUT_OF_REACH: &str = "writes out of reach";
 
 /// What an entry does to the matter with its `id`.
 struct Bearing {
@@ -162,7 +164,10 @@ impl Matters<'_> {
 
     /// `what` stands in for the logs, if they lack it.
     fn keep_open(&mut self, kind: Kind, id: String, what: (Option<u64>, &str), step: &str) {
-        if !self.logged.contains(&id) && id != NOW && self.unlogged.iter().all(|it| it.id != id) {
+        if !self.logged.contains(&id)
+            && ![NOW, OUT_OF_REACH].contains(&&*id)
+            && self.unlogged.iter().all(|it| it.id != id)
+        {
             let time = moment(unix_millis());
             self.unlogged.push(Opening { kind, id: id.clone(), time, text: what.1.into() });
         }
@@ -199,6 +204,11 @@ impl Matters<'_> {
                 let what = (Some(loss.seen_unix_seconds), &*what);
                 self.keep_open(kind, of_loss(kind, writer, since), what, ACCEPT);
             }
+        }
+        if report.has(WRITES_OUT_OF_REACH) {
+            let what = (None, "acknowledged writes are only on a disk that is out of reach");
+            let step = "nobody has brought that disk back, or run `twinvol accept`";
+            self.keep_open(Kind::PossibleLoss, OUT_OF_REACH.into(), what, step);
         }
         if report.has(BLOCKS_LOST) {
             let what = format!("{} cannot read blocks of the volume or of a copy", status.node);
