@@ -12,3 +12,7 @@ It is **looser** in one way: a seed that does not diverge is dropped with its wr
 | The same | Seed 5000000000102 now meets that limit too: A leaves a slow link, and its disk fails 4.5 ms later, before any lone write is answered | A second entry, with its exact message. **This is looser:** two schedules are excused one needless error each, where one was. No data is lost in either |
 
 The change to `KNOWN` was checked by someone who did not write it. In the trace of 5000000000102, A's disk fails 4.5 ms after it has left a slow link, which is K43. It excuses two seeds where there was one.
+
+## Made strict again
+
+All eight seeds now run, and each is settled and read whether or not it diverges. The test still fails if none does.

@@ -127,7 +127,7 @@ impl Periods {
     /// A peer that closed the link may be back at once. It gets this time before our first lone
     /// write, which might otherwise make a divergence out of a hiccup.
     pub(crate) fn grace(self) -> Duration {
-        2 * self.heartbeat()
+        (2 * self.heartbeat()).min(self.lease())
     }
 
     /// A link that ends after this much silence was probably cut, along with other pairs'.

@@ -143,6 +143,11 @@ impl Node {
                 parts.versions.memo_mut().set_peer_lacks_base(false);
             }
         });
+        // A peer with a longer `link_timeout` beats more seldom than this node needs.
+        let silent_from = self.timers.last_heard + 2 * self.periods().missed_heartbeats();
+        if heartbeat_is_due && self.parts.out.now >= silent_from {
+            self.parts.out.offer(Lane::Control, crate::wire::Ping);
+        }
         self.patience.width.end_turn(&mut self.parts.out);
         self.renew_leases(heartbeat_is_due);
     }

@@ -108,3 +108,29 @@ fn a_ticket_that_looks_unused_is_void_if_it_is_fenced() {
         |it: &Effect| matches!(it, Effect::Opened { result: Err(Denial::VoidTicket), .. });
     assert!(effects.iter().any(is_refusal), "{effects:?}");
 }
+
+fn with_link_timeout(seconds: f64) -> Config {
+    let (patience, link_timeout) = (Duration::ZERO, Duration::from_secs_f64(seconds));
+    Config { patience, link_timeout, store: Tuning::tiny(), ..Config::default() }
+}
+
+/// Q68.
+#[test]
+fn a_pair_with_two_values_of_the_link_timeout_is_not_cut() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&with_link_timeout(0.7));
+    depot.nodes[A].retune(depot.now, &with_link_timeout(120.0));
+    (0..10).for_each(|_| depot.run(&mut |_, message| Some(message)));
+    assert_eq!(depot.nodes.each_ref().map(|it| it.status().counters.separations_total), [0, 0]);
+}
+
+/// Q68.
+#[test]
+fn a_long_link_timeout_holds_a_write_for_five_seconds_after_the_peer_has_closed_the_link() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&with_link_timeout(120.0));
+    depot.nodes[A].handle(depot.now, Event::LinkDown(depot.link));
+    let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+    depot.nodes[A]
+        .handle(depot.now, Event::Request { id: 1, client: 1, sent_after: depot.now, request });
+    (0..2).for_each(|_| depot.run(&mut |_, _| None));
+    assert!(depot.reply.is_some());
+}
