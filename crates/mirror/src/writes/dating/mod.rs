@@ -74,7 +74,8 @@ impl Dating {
     ) {
         let leads = matches!(met.verdict, Verdict::Lead(_));
         self.late.recall(versions);
-        let mut changed = (leads && !versions.is_promoted()).then(|| versions.changed().clone());
+        let mut changed =
+            (leads && !versions.is_promoted()).then(|| versions.changed_beyond(&met.peers_tip));
         changed.iter_mut().for_each(|it| it.union_with(&versions.spared_since_level()));
         self.late.begin(now, woke_at, changed);
         if let (Verdict::Lead(_) | Verdict::Follow(_), Some(spared)) =
