@@ -15,6 +15,8 @@ The gain was the sum of each snapshot's distance from the volume, so a block tha
 
 A walk through the map counts the slots that only such versions hold, each once. Nothing goes for a fetch until that count reaches what is lacking. For a write, a snapshot goes only if it has a block that no copy or replica shares.
 
+An independent tester showed that the need grows while the peer sells on. So each step adds what the peer has written since the meeting. The snapshots that went before the need outgrew the room stay lost.
+
 A resync that compares by hash cannot know its size beforehand. It still takes room as a write does.
 
 **Cost:** while a fetch lacks room and the rough sum says that snapshots might make it, that walk runs in slices, for at most a twentieth of the time.

@@ -31,9 +31,17 @@ impl Versions {
         all.filter(|it| *it != self.volume() && !dispensable.contains(it)).collect()
     }
 
+    pub(super) fn peers_lone_blocks(&self) -> u64 {
+        self.memo().expected().and_then(|it| it.blocks).unwrap_or(0)
+    }
+
     /// Takes one step of the count. The last one's room must have come back first, or they would all go.
     pub(super) fn would_dropping_help(&mut self) -> bool {
-        let lacking = self.space.wanted_bytes.saturating_sub(self.free_bytes());
+        // The peer sells on, and the fetch grows with that.
+        let since = self.peers_lone_blocks().saturating_sub(self.space.peers_blocks);
+        let wanted =
+            self.space.wanted_bytes.saturating_add(since.saturating_mul(BLOCK_BYTES as u64));
+        let lacking = wanted.saturating_sub(self.free_bytes());
         let mut order = self.in_order_of_giving_up();
         order.retain(|&it| self.contents().has(it));
         let all = || BlockSet::from(0..self.volume_blocks);
