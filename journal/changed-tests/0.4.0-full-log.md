@@ -20,3 +20,21 @@ So the product was right, and the set-up was wrong.
 The audit log now lies on a second file system, which nothing else uses, and both are filled. The workload and the checks are the same.
 
 The other tests that fill a disk were read. Each either writes until it is refused, expects success, or lacks thousands of blocks for a few seconds. None depends on one block.
+
+## `a_volume_is_emptied_only_if_the_other_then_fits`
+
+Not yet checked independently.
+
+It gave up after 24 MiB had been added, and failed once under load. The volume needs 49.5 MiB with its margin, and the
+node holds 27.3. Files grow in steps of 8 MiB and leave 2% free, so 24 MiB buy only two steps. That is enough only if the
+log has 6.1 MiB to give back. In six runs under load it had from 6.1 to 13 MiB. The failing run's figure was not recorded.
+
+The bound is now 24.5 MiB, which buys the third step, and there the test waits for the next reading of the free space.
+It still empties at the smallest size that is accepted, and demands that the volume then fits.
+
+## `of_two_programs_that_were_open_before_only_one_writes_after_a_restart`
+
+Not yet checked independently.
+
+Both programs had written, and the test demanded that the one with the stale cache went on. Since Q6, `set access=exclusive`
+fences that one at once. Now neither has a stale cache, so both are still holders at the restart, and only one may write.

@@ -288,9 +288,11 @@ fn a_volume_is_emptied_only_if_the_other_then_fits() {
     pair.b.wait_until("it is a guest", PATIENCE, |it| it["serving_through_peer"] == true);
     // The smallest disk on which it goes ahead, to within half a MiB.
     assert_mentions(&pair.b.run("empty", &["--yes"]).refused(), "would not fit");
-    let mut added = 0;
-    while !within(Duration::from_millis(300), || pair.b.run("empty", &["--yes"]).succeeded()) {
-        assert!(added < 24 * MIB, "it is refused even with room to spare");
+    // If b's log gives no room back, its files must grow by three steps of 8 MiB, and leave 2% free.
+    let (mut added, enough) = (0, 24 * MIB + MIB / 2);
+    let patience = |added| if added < enough { Duration::from_millis(300) } else { PATIENCE };
+    while !within(patience(added), || pair.b.run("empty", &["--yes"]).succeeded()) {
+        assert!(added < enough, "it is refused even with room to spare");
         tool("truncate", &["--size=-512KiB", text(&disk.join("ballast"))]);
         tool("sync", &["--file-system", text(&disk.join(""))]);
         added += MIB / 2;
