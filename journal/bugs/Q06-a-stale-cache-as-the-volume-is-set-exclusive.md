@@ -16,6 +16,8 @@ While the volume was not exclusive, nothing recorded that another program had wr
 With `auto`, the first such write marks each other client as fenced. That bars nobody until a setting makes the volume exclusive. The mark is made once for each client, so two programs that write in turn do not save the memo for it.
 With `shared`, no client is remembered: a used ticket is void afterwards, and a count of writes shows which connections are stale. The program that wrote last stays, if it is connected.
 
+An independent tester found three faults in the first form: a ticket that had come back to a `shared` volume passed for new, a layout from the peer's side of a cut lifted the marks, and the fill of a new disk counted as another's write. Each is mended, and has a test in `tickets.rs`.
+
 A process that was away from a `shared` volume still passes for a new one.
 
 A member of an md RAID, bcachefs and bcache now make a volume exclusive too (row 27 of the list). A first block that cannot be read still counts as no layout.
