@@ -20,7 +20,7 @@ The memo's stamp names that write. But a stamp can also name a write that was on
 ## A write fails as late after a hung disk
 
 A follower switches, and the link is lost before the leader hears of that, so the leader's marks still have the writes that it mirrored meanwhile. The follower's disk then hangs for five seconds under a write to one of those blocks, and it sends that write as a guest (`overtaken-without-need`).
-The leader refuses a late write in every block that it has marked. The client gets an error, and nothing has changed. Only a meeting of two disks clears such marks, since what a disk that is out says may not be durable.
+The leader refuses a late write in every block that it has marked. The client gets an error, and nothing has changed. Only a meeting of two disks clears such marks, since what a disk that is out says may not be durable. [Q214](Q214-a-late-write-after-a-switch-that-the-peer-missed.md) has mended this.
 
 ## Clients are closed a second time after an `accept`
 
