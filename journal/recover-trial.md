@@ -30,4 +30,4 @@ These are single runs on an overloaded machine.
 
 - A full-text index with external content is rebuilt under the lock, which reads its whole table.
 - A deleted parent costs one reading of each child table that has no index on its key.
-- If two groups of tables are each busy all the time, the SQL never gets all its locks, and says so after 10 s.
+- If two groups of changed tables are each busy all the time, the SQL never gets all its locks, and says so after 10 s.

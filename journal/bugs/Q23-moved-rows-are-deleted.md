@@ -14,7 +14,7 @@ A table was known by its name, and a database by its path. A gap held back nothi
 ## Fix
 
 - A file is known by its inode and birth, and is followed through a rename. A PostgreSQL table is known by its cluster, timeline, database and oid, and has a set of partitions. Another thing under the same name gets no SQL.
-- No delete gets SQL while a gap could hide the row, or the loser has made a SQLite file nearby.
+- No delete gets SQL while a gap could hide the row, or the loser has made a SQLite file ([anywhere](Q220-an-archive-in-another-folder.md) in its version).
 - SQLite's tables have no identity, so updates wait too beside a new table that has all their columns.
 - A delete waits if its row's contents are in a conflict in another table.
 

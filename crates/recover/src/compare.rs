@@ -23,7 +23,7 @@ fn judge([base, loser, winner]: [&[u8]; 3]) -> Option<Conflict> {
     }
 }
 
-/// Also returns what ties the changes together, for the conflicts that are found later.
+/// Also returns what ties the changes together, by which conflicts spread.
 pub(crate) fn compare(
     plan: &Plan<'_>,
     versions: [Lines; 3],
@@ -32,8 +32,7 @@ pub(crate) fn compare(
     progress: &Progress,
 ) -> Result<(Changes, Facts)> {
     let mut ties = Ties::new(plan, Suspects::find(plan, &versions)?, scratch)?;
-    let (mut spool, mut conflicts, mut removals) = (Spool::new(scratch)?, Vec::new(), Vec::new());
-    let mut may_hide_rows = plan.may_hide_rows;
+    let (mut spool, mut conflicts) = (Spool::new(scratch)?, Vec::new());
     Walk::over(&versions, |Walk { table, rows: [base, loser, winner], .. }| {
         progress.count();
         let base = if plan.has_base { base } else { winner };
@@ -54,18 +53,8 @@ pub(crate) fn compare(
             }
             _ => ties.note(&rows, Some(conflicts.len()))?,
         }
-        may_hide_rows |=
-            rows.before.is_none() && obstacle.is_some_and(|it| it != Conflict::Internal);
-        removals.push(rows.after.is_none() || (rows.before.is_some() && compared.may_be_remade));
         conflicts.push(earlier.or(obstacle).or(judge([base, loser, winner])));
         spool.add(&Rows::line(table, [base, loser, winner]))
     })?;
-    // Absence is no deletion: what a gap holds back or leaves out may be just these rows.
-    for (conflict, _) in conflicts.iter_mut().zip(removals).filter(|it| it.1 && may_hide_rows) {
-        conflict.get_or_insert(Conflict::MaybeMoved);
-    }
-    progress.begin("Following foreign keys", None);
-    let facts = ties.finish()?;
-    facts.spread(&mut conflicts)?;
-    Ok((Changes { lines: spool.finish()?, conflicts }, facts))
+    Ok((Changes { lines: spool.finish()?, conflicts }, ties.finish()?))
 }

@@ -16,20 +16,19 @@ pub(crate) fn look(path: &Path) -> Result<Option<Metadata>> {
     }
 }
 
-/// The plain files that are `wanted`, in a folder and up to `depth` folders below it.
+/// The plain files that are `wanted`, in a folder and all below it.
 pub(crate) fn search(
     top: &Path,
-    depth: usize,
     wanted: &dyn Fn(&fs::DirEntry) -> Result<bool>,
 ) -> Result<Vec<PathBuf>> {
-    let (mut folders, mut found) = (vec![(top.to_owned(), depth)], Vec::new());
-    while let Some((folder, depth)) = folders.pop() {
+    let (mut folders, mut found) = (vec![top.to_owned()], Vec::new());
+    while let Some(folder) = folders.pop() {
         let mut read = || {
             for entry in fs::read_dir(&folder)? {
                 let entry = entry?;
                 let kind = entry.file_type()?;
-                if kind.is_dir() && depth > 0 {
-                    folders.push((entry.path(), depth - 1));
+                if kind.is_dir() {
+                    folders.push(entry.path());
                 } else if kind.is_file() && wanted(&entry)? {
                     found.push(entry.path());
                 }

@@ -17,7 +17,7 @@
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
 //! | `value`, `lines`, `walk` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties`, `moves`, `reuse` | Conflicts that come by way of another row |
+//! | `ties`, `moves`, `reuse`, `hidden` | Conflicts that come by way of another row |
 //! | `transaction`, `trial`, `applied` | The SQL, trying it on the winner's version, and the mark that it leaves |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
@@ -27,6 +27,7 @@ mod change;
 mod compare;
 mod engine;
 mod files;
+mod hidden;
 mod lines;
 mod moves;
 mod output;
@@ -130,6 +131,18 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     let winners_engine = opened[2].as_ref().map(|it| it.0.as_ref());
     let mut marks = Marks::read(winners_engine, &origin).context("in the winner's version")?;
     let (mut changes, facts) = compare::compare(&plan, rows, &mut marks, scratch, progress)?;
+    progress.begin("Following foreign keys", None);
+    let mut gaps = Vec::new();
+    if hidden::has_removals(&plan, &changes)? {
+        let new_file = whereabouts::new_database(database, &versions)?;
+        hidden::hold_back(&plan, &mut changes, new_file.is_some())?;
+        gaps.extend(new_file.map(|file| {
+            format!(
+                "The loser made the database {file}, and may have moved rows there. Its deletes are listed, without SQL."
+            )
+        }));
+    }
+    facts.spread(&mut changes.conflicts)?;
     let transactions = Transactions {
         // A winner without the database gets no SQL.
         engine: winners_engine.unwrap_or(engine.as_ref()),
@@ -139,7 +152,7 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
         marks: &marks,
     };
     progress.begin("Trying the SQL", None);
-    let mut gaps = trial::try_all(&transactions, &mut changes, &facts, scratch)?;
+    gaps.extend(trial::try_all(&transactions, &mut changes, &facts, scratch)?);
     gaps.extend(marks.gap());
     (versions.check)()?;
     progress.begin("Writing", Some("changes"));

@@ -1,6 +1,7 @@
 //! Rows that the loser may only have moved to another table, as when it archives old sales.
 //!
 //! If the new row is held back, the old one must stay, or the sale would be in neither table.
+//! If the old one stays, the new one must wait, or it would be in both. A row that gets another key moves within its table.
 
 use crate::change::Rows;
 use crate::plan::Plan;
@@ -28,6 +29,10 @@ pub(crate) struct Moves {
     /// Only if another table could take its rows.
     own: Option<Contents>,
     others: Vec<Contents>,
+    /// Only if its rows have more than a key.
+    within: Option<Contents>,
+    /// An update may be a delete and an insert.
+    reuses_keys: bool,
 }
 
 impl Moves {
@@ -40,6 +45,9 @@ impl Moves {
             let is_content = |at: &usize| !source.key.contains(at) || source.key.len() == count;
             let own = Vec::from_iter((0..count).filter(is_content));
             let names = Vec::from_iter(own.iter().map(|&at| source.table.columns[at].name.clone()));
+            all[of_table].reuses_keys = source.table.reuses_keys;
+            all[of_table].within =
+                (own.len() < count).then(|| Contents { of_table, columns: own.clone() });
             for (number, other) in tables().filter(|it| it.0 != of_table) {
                 if let Some(columns) = other.table.positions(&names) {
                     all[number].others.push(Contents { of_table, columns });
@@ -52,8 +60,18 @@ impl Moves {
 
     /// The contents that this change removes from its table.
     pub(crate) fn departure(&self, rows: &Rows) -> Option<String> {
-        let own = self.own.as_ref().filter(|_| rows.after.is_none())?;
+        let own = self.own.as_ref().filter(|_| rows.after.is_none() || self.reuses_keys)?;
         Some(own.hash(rows.before.as_ref()?))
+    }
+
+    /// The contents of a deleted or an inserted row, which may only have changed its key.
+    pub(crate) fn within(&self, rows: &Rows) -> Option<String> {
+        let (row, is_as_on_winner) = match (&rows.before, &rows.after) {
+            (Some(row), None) => (row, rows.winner.is_none()),
+            (None, Some(row)) => (row, rows.winner == rows.after),
+            _ => return None,
+        };
+        Some(self.within.as_ref().filter(|_| !is_as_on_winner)?.hash(row))
     }
 
     /// The other tables' contents that it may bring.

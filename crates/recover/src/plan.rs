@@ -13,9 +13,6 @@ pub(crate) struct Plan<'a> {
     pub(crate) has_base: bool,
     /// Those that hold whatever the rows show.
     pub(crate) gaps: Vec<String>,
-    /// A row that the loser lacks may be somewhere that is not compared, so no delete gets SQL.
-    pub(crate) may_hide_rows: bool,
-    pub(crate) new_neighbour: Option<String>,
 }
 
 pub(crate) struct Compared<'a> {
@@ -29,6 +26,10 @@ pub(crate) struct Compared<'a> {
     pub(crate) is_indexed: bool,
     /// The loser may have put its rows aside and begun again, so an update may be another row with the same key.
     pub(crate) may_be_remade: bool,
+    /// A row that the loser lacks may be somewhere that is not compared, so no delete gets SQL.
+    pub(crate) may_be_hidden: bool,
+    /// `AUTOINCREMENT` has given out its keys, so none comes twice.
+    pub(crate) has_fresh_keys: bool,
 }
 
 impl Compared<'_> {
@@ -82,7 +83,7 @@ impl<'a> Plan<'a> {
             unreachable!("only the base can be absent")
         };
         let found = versions.iter().flatten().flat_map(|it| it.gaps.iter().cloned());
-        let Whereabouts { mut gaps, new_neighbour, .. } = whereabouts;
+        let Whereabouts { mut gaps, .. } = whereabouts;
         if base.is_some_and(|it| it.commits > loser.commits) && gaps.is_empty() {
             gaps.push("The loser's file has had fewer commits than the base's, so another was copied over it.".into());
         }
@@ -102,7 +103,8 @@ impl<'a> Plan<'a> {
         }
         let stale =
             Vec::from_iter(winner.indexes.iter().filter(|it| would_go_stale(it, base, loser)));
-        let is_made = |it: &&Table| base.is_some_and(|base| base.find(it).is_none());
+        let is_made =
+            |it: &&Table| !it.is_internal && base.is_some_and(|base| base.find(it).is_none());
         let made = Vec::from_iter(loser.tables.iter().filter(is_made));
         let mut tables = Vec::new();
         for table in loser.tables.iter().filter(|it| !it.columns.is_empty()) {
@@ -163,10 +165,26 @@ impl<'a> Plan<'a> {
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
             let mut indexes = winner.indexes.iter().filter(|it| it.upkeep != Upkeep::Rebuild);
             let is_indexed = indexes.any(|it| it.may_be_made_from(table));
-            tables.push(Compared { table, key, obstacle, is_indexed, may_be_remade });
+            let may_be_hidden = loser.unlogged.iter().any(|it| could_hold_it(&it));
+            let has_fresh_keys = loser.last_rowid(table).is_some();
+            tables.push(Compared {
+                table,
+                key,
+                obstacle,
+                is_indexed,
+                may_be_remade,
+                may_be_hidden,
+                has_fresh_keys,
+            });
         }
-        let may_hide_rows = !gaps.is_empty() || new_neighbour.is_some();
-        Plan { tables, has_base: base.is_some(), gaps, may_hide_rows, new_neighbour }
+        tables.iter_mut().for_each(|it| it.may_be_hidden |= !gaps.is_empty());
+        let unlogged = versions.iter().flatten().flat_map(|it| &it.unlogged).map(Table::title);
+        for title in BTreeSet::from_iter(unlogged) {
+            gaps.push(format!(
+                "{title}: it is unlogged, so recovery empties it. No rows are listed."
+            ));
+        }
+        Plan { tables, has_base: base.is_some(), gaps }
     }
 
     /// The table of this name in the same database.

@@ -5,9 +5,11 @@
 //! An updated row is a *suspect* unless that side shows that it was never gone:
 //!
 //! - it has kept a higher row of that table unchanged, or
+//! - it has updated many such rows, and this one has kept what tells them apart, as when all prices rise, or
 //! - it has kept rows that refer to it, more than a new sale could repeat by chance.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::Result;
 
@@ -31,6 +33,32 @@ pub(crate) struct Suspects {
 
 fn number(value: &value::Value) -> Option<i64> {
     String::from_utf8_lossy(&value::loosely(value)).trim().parse().ok()
+}
+
+/// An updated row's key, and for each other column a hash of its value, and whether it has kept that.
+type Update = (i64, Vec<(u64, bool)>);
+
+fn update(key: usize, rows: [&[u8]; 2]) -> Option<Update> {
+    let [before, after] = rows.map(value::decode);
+    let columns = before.iter().zip(&after).enumerate().filter(|it| it.0 != key);
+    let columns = columns.map(|(_, (old, new))| {
+        let mut hasher = DefaultHasher::new();
+        new.bytes().hash(&mut hasher);
+        (hasher.finish(), old == new)
+    });
+    Some((number(&before[key])?, columns.collect()))
+}
+
+/// The columns that have kept many different values, and more than any column has new ones. New rows in the
+/// old ones' places would differ from each other in what is new about them.
+fn naming_columns(updates: &[Update]) -> Vec<usize> {
+    let columns = 0..updates.first().map_or(0, |it| it.1.len());
+    let variety = |at: usize, is_kept: bool| {
+        let values = updates.iter().map(|it| it.1[at]).filter(|it| it.1 == is_kept);
+        values.collect::<HashSet<_>>().len()
+    };
+    let of_the_new = columns.clone().map(|at| variety(at, false)).max().unwrap_or(0);
+    columns.filter(|&at| variety(at, true) >= WITNESSES.max(of_the_new + 1)).collect()
 }
 
 fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
@@ -88,15 +116,19 @@ impl Suspects {
                 if row == base && !key.contains(&b'-') {
                     updated.clear();
                 } else if row != base && !row.is_empty() {
-                    updated.extend(number(&value::decode(base)[plan.tables[table].key[0]]));
+                    updated.extend(update(plan.tables[table].key[0], [base, row]));
                 }
             }
             Ok(())
         })?;
         for (table, sides) in updated.into_iter().enumerate() {
-            for (side, keys) in sides.into_iter().enumerate() {
-                keys.into_iter()
-                    .for_each(|it| self.sides.entry((table, it)).or_default()[side] = true);
+            for (side, updates) in sides.into_iter().enumerate() {
+                let names = naming_columns(&updates);
+                for (key, columns) in updates {
+                    if names.is_empty() || names.iter().any(|&at| !columns[at].1) {
+                        self.sides.entry((table, key)).or_default()[side] = true;
+                    }
+                }
             }
         }
         Ok(())
@@ -109,7 +141,7 @@ impl Suspects {
                 return Ok(());
             }
             let compared = &plan.tables[table];
-            let could_come_again = compared.table.reuses_keys
+            let could_come_again = !compared.has_fresh_keys
                 || self.carriers[table].iter().any(|it| compared.key.contains(&it.0));
             for parent in self.referred_to_by(table, &value::decode(base)) {
                 let counts = witnesses.entry(parent).or_default().iter_mut().zip(sides);

@@ -9,6 +9,8 @@ use crate::value::{Value, printable};
 #[derive(Default)]
 pub(crate) struct Catalogue {
     pub(crate) tables: Vec<Table>,
+    /// PostgreSQL's recovery empties these, so they are not among `tables`.
+    pub(crate) unlogged: Vec<Table>,
     pub(crate) indexes: Vec<Index>,
     pub(crate) sequences: Vec<Sequence>,
     /// What this version has that cannot be compared.
@@ -39,6 +41,8 @@ pub(crate) struct Sequence {
     pub(crate) database: Option<String>,
     pub(crate) name: Name,
     pub(crate) last: Option<i64>,
+    #[serde(default)]
+    pub(crate) cycles: bool,
 }
 
 /// One of SQLite's that the database does not keep up to date by itself, such as a full-text index.

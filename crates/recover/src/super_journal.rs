@@ -31,7 +31,7 @@ pub enum Outcome {
 pub fn decide_all(root: &Path) -> Result<Vec<(PathBuf, Outcome)>> {
     let is_journal = |it: &fs::DirEntry| Ok(it.file_name().as_bytes().ends_with(b"-journal"));
     let mut decided = Vec::new();
-    for journal in files::search(root, usize::MAX, &is_journal)? {
+    for journal in files::search(root, &is_journal)? {
         if let Some(outcome) = decide(root, &journal)? {
             decided.push((journal.strip_prefix(root)?.to_owned(), outcome));
         }

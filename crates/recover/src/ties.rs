@@ -23,7 +23,7 @@ use crate::value::{Row, Value, loosely};
 /// Each pass follows at least one more link. Rows that each refer to the one before could need one each.
 const EXACT_PASSES: usize = 32;
 
-/// Each is about one value of some columns.
+/// Each is about one value of some columns. Its number is written as one digit.
 #[derive(Clone, Copy)]
 enum Topic {
     /// The winner has it, so the loser cannot add it.
@@ -40,9 +40,15 @@ enum Topic {
     Reused,
     /// The winner has written for the row with this key, so the loser's other row must not take its place.
     Claimed,
+    /// It does not arrive under a new key, so it must not leave its old one.
+    NewKey,
+    /// It does not leave its old key, so it must not arrive under a new one.
+    OldKey,
+    /// It does not leave its own table, so it must not arrive in another.
+    Unmoved,
 }
 
-const CONFLICTS: [Conflict; 7] = [
+const CONFLICTS: [Conflict; 10] = [
     Conflict::ValueTaken,
     Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
@@ -50,6 +56,9 @@ const CONFLICTS: [Conflict; 7] = [
     Conflict::MaybeMoved,
     Conflict::KeyMaybeReused,
     Conflict::KeyMaybeReused,
+    Conflict::MaybeMoved,
+    Conflict::MaybeMoved,
+    Conflict::MaybeMoved,
 ];
 
 /// Causes sort before dependants.
@@ -211,10 +220,24 @@ impl Ties {
         let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
         let of_key = |(table, key)| held(format!("{table}.{key}"));
         if change.is_some() {
-            add(Topic::Moved, &ties.moves.departure(rows).and_then(held), DEPENDANT, change)?;
-            for arrival in ties.moves.arrivals(rows) {
-                add(Topic::Moved, &held(arrival), CAUSE, change)?;
+            let departure = ties.moves.departure(rows).and_then(held);
+            add(Topic::Moved, &departure, DEPENDANT, change)?;
+            if rows.after.is_none() && rows.winner.is_some() {
+                add(Topic::Unmoved, &departure, CAUSE, change)?;
             }
+            for arrival in ties.moves.arrivals(rows).map(held) {
+                add(Topic::Moved, &arrival, CAUSE, change)?;
+                if rows.before.is_none() {
+                    add(Topic::Unmoved, &arrival, DEPENDANT, change)?;
+                }
+            }
+            let contents = ties.moves.within(rows).and_then(held);
+            let [own_end, other_end] = match rows.after {
+                Some(_) => [Topic::NewKey, Topic::OldKey],
+                None => [Topic::OldKey, Topic::NewKey],
+            };
+            add(own_end, &contents, CAUSE, change)?;
+            add(other_end, &contents, DEPENDANT, change)?;
             let own = rows.before.iter().chain(&rows.after);
             for parent in own.flat_map(|it| self.suspects.referred_to_by(table, it)) {
                 add(Topic::Reused, &of_key(parent), DEPENDANT, change)?;

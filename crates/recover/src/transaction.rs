@@ -52,19 +52,19 @@ impl<'a> Transactions<'a> {
                 tops.iter()
                     .filter_map(|(&at, &top)| Some((table.columns[at].sequence.as_ref()?, top)))
             });
-            let is_the_winners = |name: &Name| {
-                winner
-                    .sequences
-                    .iter()
-                    .any(|it| it.database.as_deref() == database && it.name == *name)
+            let winners = |name: &Name| {
+                let mut all = winner.sequences.iter();
+                all.find(|it| it.database.as_deref() == database && it.name == *name)
             };
+            // The top value says nothing of where a sequence that cycles is.
+            let filled = filled.filter(|it| winners(it.0).is_some_and(|it| !it.cycles));
             Scope {
                 database,
                 path: self.path,
                 mark: self.marks.next_name(database),
                 sequences: filled
                     .chain(self.used_sequences(database))
-                    .filter(|it| is_the_winners(it.0))
+                    .filter(|it| winners(it.0).is_some())
                     .collect(),
                 changed: changed.map(|it| it.0).collect(),
                 all: winner.tables.iter().filter(|it| it.database.as_deref() == database).collect(),

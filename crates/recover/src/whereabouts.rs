@@ -3,7 +3,7 @@
 use std::fs::{DirEntry, File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Result;
@@ -16,8 +16,6 @@ pub(crate) struct Whereabouts {
     pub(crate) paths: [Option<PathBuf>; 3],
     /// Why the three are not one database under one name. Then no change gets SQL.
     pub(crate) gaps: Vec<String>,
-    /// A database that the loser made beside it, to which it may have moved rows.
-    pub(crate) new_neighbour: Option<String>,
 }
 
 /// An inode's number is given out again.
@@ -46,7 +44,7 @@ impl Version<'_> {
 
     fn find(&self, wanted: Identity) -> Result<Option<PathBuf>> {
         let is_it = |it: &DirEntry| Ok(it.ino() == wanted.0 && identity(&it.metadata()?) == wanted);
-        let Some(mut path) = files::search(self.root, usize::MAX, &is_it)?.pop() else {
+        let Some(mut path) = files::search(self.root, &is_it)?.pop() else {
             return Ok(None);
         };
         if self.is_cluster {
@@ -61,7 +59,7 @@ impl Whereabouts {
         let path = database.path();
         let paths = [versions.base.map(|_| path), Some(path), Some(path)];
         let paths = paths.map(|it| it.map(Path::to_owned));
-        let mut found = Whereabouts { paths, gaps: Vec::new(), new_neighbour: None };
+        let mut found = Whereabouts { paths, gaps: Vec::new() };
         let is_cluster = matches!(database, Database::Postgres(..));
         let version = |root| Version { root, is_cluster };
         let (loser, winner) = (version(versions.loser), version(versions.winner));
@@ -98,26 +96,21 @@ impl Whereabouts {
             });
             found.paths[2] = new.or(Some(path.to_owned()));
         }
-        if !is_cluster {
-            found.new_neighbour = new_neighbour(base.root, loser.root, path)?;
-        }
         Ok(found)
     }
 }
 
-/// In the file's folder, or in one of that folder's own.
-fn new_neighbour(base: &Path, loser: &Path, file: &Path) -> Result<Option<String>> {
-    let mut folder = loser.to_owned();
-    let parts = file.parent().into_iter().flat_map(Path::components);
-    folder.extend(parts.filter(|it| matches!(it, Component::Normal(_))));
+/// A SQLite database that the loser made anywhere in its version, to which it may have moved rows.
+pub(crate) fn new_database(database: &Database, versions: &Versions<'_>) -> Result<Option<String>> {
+    let (Database::Sqlite(_), Some(base)) = (database, versions.base) else { return Ok(None) };
     let is_new_database = |entry: &DirEntry| {
-        let (path, mut start) = (entry.path(), Vec::new());
-        let old = files::look(&base.join(path.strip_prefix(loser)?))?;
-        if old.as_ref().map(identity) != Some(identity(&entry.metadata()?)) {
+        let (path, own, mut start) = (entry.path(), identity(&entry.metadata()?), Vec::new());
+        let old = files::look(&base.join(path.strip_prefix(versions.loser)?))?;
+        if old.is_none_or(|it| versions.share_inodes && identity(&it) != own) {
             File::open(path)?.take(16).read_to_end(&mut start)?;
         }
         Ok(start == b"SQLite format 3\0")
     };
-    let found = files::search(&folder, 1, &is_new_database)?;
-    Ok(found.first().and_then(|it| it.strip_prefix(loser).ok()).map(shown))
+    let found = files::search(versions.loser, &is_new_database)?;
+    Ok(found.first().and_then(|it| it.strip_prefix(versions.loser).ok()).map(shown))
 }

@@ -1331,3 +1331,202 @@ fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number()
     );
     assert_eq!(split.recover().conflicts, 1, "the payment is booked on another sale");
 }
+
+/// Q220.
+#[test]
+fn a_new_archive_anywhere_in_the_version_keeps_its_rows_in_the_database() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id TEXT PRIMARY KEY, day); INSERT INTO sales VALUES ('old', 1);",
+        "DELETE FROM sales; INSERT INTO sales VALUES ('new', 2);",
+        "",
+    );
+    fs::create_dir_all(split.path("loser/archive/days")).unwrap();
+    fs::copy(split.path("base/db"), split.path("loser/archive/days/1")).unwrap();
+    assert_mentions(&split.recover().gaps.concat(), "made the database archive/days/1");
+    assert_eq!(split.list(), ["sales insert new", "sales delete old maybe_moved"]);
+}
+
+/// Q221.
+#[test]
+fn a_seat_that_was_sold_again_does_not_vouch_for_its_sale() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, customer); INSERT INTO sales VALUES (1, 'Ann');
+        CREATE TABLE seats (seat TEXT PRIMARY KEY, sale INT REFERENCES sales); INSERT INTO seats VALUES ('12A', 1);
+        CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT REFERENCES sales);",
+        "INSERT INTO paid VALUES ('Ann', 1);",
+        "DELETE FROM seats; DELETE FROM sales; INSERT INTO sales VALUES (NULL, 'Bob'); INSERT INTO seats VALUES ('12A', 1);",
+    );
+    split.recover();
+    assert_eq!(split.list(), ["paid insert Ann key_maybe_reused"]);
+}
+
+/// Q222.
+#[test]
+fn a_gap_does_not_double_a_sale_that_was_amended() {
+    let base = "CREATE TABLE sales (id TEXT PRIMARY KEY); INSERT INTO sales VALUES ('s'), ('t');
+        CREATE TABLE lines (id TEXT PRIMARY KEY, sale TEXT REFERENCES sales, item, pence);
+        CREATE TABLE log (what); INSERT INTO lines VALUES ('l1', 's', 'tea', 200);";
+    let amend = "DELETE FROM lines; INSERT INTO lines VALUES ('l2', 's', 'bun', 350), ('l3', 't', 'jam', 1);";
+    for (gap, lines) in [
+        ("INSERT INTO log VALUES ('amended');", "l2\nl3"),
+        ("INSERT INTO log VALUES ('l1 was tea for 200');", "l1\nl3"),
+        ("CREATE TABLE made (id PRIMARY KEY);", "l1\nl3"),
+    ] {
+        let split = Split::sqlite(base, &format!("{amend} {gap}"), "");
+        assert_eq!(split.recover().gaps.len(), 1);
+        let sql = split.read("changes.sql") + "SELECT id FROM lines ORDER BY id;";
+        assert_eq!(split.open("winner").sql(&sql), lines, "{gap}");
+    }
+}
+
+/// Q222.
+#[test]
+fn an_unlogged_table_holds_back_only_the_rows_that_it_could_take() {
+    let split = Split::postgres(
+        "CREATE UNLOGGED TABLE outgoing (id int, fare int);
+        CREATE TABLE sales (id int PRIMARY KEY, fare int); INSERT INTO sales VALUES (1, 5);
+        CREATE TABLE tickets (id int PRIMARY KEY, seat int); INSERT INTO tickets VALUES (1, 5);",
+        "UPDATE sales SET id = 2; UPDATE tickets SET id = 2;",
+        "",
+    );
+    assert_eq!(split.recover().gaps.len(), 1);
+    let expected = [
+        "sales delete 1 maybe_moved",
+        "sales insert 2 maybe_moved",
+        "tickets delete 1",
+        "tickets insert 2",
+    ];
+    assert_eq!(split.list(), expected);
+}
+
+/// Q223.
+#[test]
+fn a_purge_reads_a_child_table_without_an_index_once() {
+    let split = Split::postgres(
+        "CREATE TABLE baskets (id int PRIMARY KEY); INSERT INTO baskets SELECT generate_series(1, 200000);
+        CREATE TABLE sales (id int PRIMARY KEY, basket int); INSERT INTO sales SELECT n, n FROM generate_series(101, 200000) n;
+        ALTER TABLE sales ADD FOREIGN KEY (basket) REFERENCES baskets; ANALYZE;",
+        "SET session_replication_role = replica; DELETE FROM baskets WHERE id <= 20;",
+        "",
+    );
+    assert_eq!(split.recover().conflicts, 0);
+    let count = "SELECT seq_scan FROM pg_stat_xact_user_tables WHERE relname = 'sales';";
+    assert_eq!(split.open("winner").sql(&split.read("changes.sql").replace("COMMIT;", count)), "1");
+}
+
+/// Q224.
+#[test]
+fn a_sequence_that_cycles_goes_on_from_the_side_that_leads() {
+    let split = Split::postgres(
+        "CREATE SEQUENCE winners MAXVALUE 9999 CYCLE START 9900; CREATE SEQUENCE losers MAXVALUE 9999 CYCLE START 9900;
+        CREATE TABLE sales (id int PRIMARY KEY DEFAULT nextval('winners'));",
+        "INSERT INTO sales DEFAULT VALUES; SELECT setval('losers', 200); INSERT INTO sales VALUES (3000);",
+        "SELECT setval('winners', 100), setval('losers', 9905); INSERT INTO sales VALUES (1);",
+    );
+    split.recover();
+    let live = split.open("winner");
+    live.sql(&split.read("changes.sql"));
+    assert_eq!(live.sql("SELECT nextval('winners'), nextval('losers');"), "101|201");
+}
+
+/// Q225.
+#[test]
+fn a_rise_of_all_prices_is_no_reuse_of_rowids_but_a_table_that_was_filled_again_is() {
+    let base = "CREATE TABLE tracks (id INTEGER PRIMARY KEY, name, shelf, pence);
+        INSERT INTO tracks SELECT value, 'track ' || value, value, 99 FROM generate_series(1, 30);
+        CREATE TABLE lines (id TEXT PRIMARY KEY, track INT REFERENCES tracks);";
+    let rise = "UPDATE tracks SET pence = 109;";
+    let refill = "DELETE FROM tracks; INSERT INTO tracks SELECT NULL, 'other ' || value, value, 99 FROM generate_series(1, 30);";
+    let last =
+        "DELETE FROM tracks WHERE id = 30; INSERT INTO tracks VALUES (NULL, 'other', 30, 109);";
+    for (winner, conflicts) in [(rise, 0), (&format!("{rise} {last}"), 1), (refill, 2)] {
+        let split = Split::sqlite(base, "INSERT INTO lines VALUES ('a', 7), ('b', 30);", winner);
+        assert_eq!(split.recover().conflicts, conflicts, "{winner}");
+    }
+}
+
+/// Q226.
+#[test]
+fn the_trial_finds_a_function_on_the_servers_search_path() {
+    let split = Split::postgres(
+        "CREATE SCHEMA app; SET search_path = app;
+        CREATE FUNCTION digits() RETURNS int LANGUAGE sql AS 'SELECT 4';
+        CREATE FUNCTION is_card(text) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN length($1) = digits(); END';
+        CREATE TABLE sales (card text PRIMARY KEY CHECK (is_card(card)));",
+        "SET search_path = app; INSERT INTO sales VALUES ('1234');",
+        "",
+    );
+    for side in ["loser", "winner"] {
+        fs::write(split.path(side).join("db/postgresql.conf"), "search_path = app").unwrap();
+    }
+    split.assert_applies_exactly("SELECT * FROM sales;");
+}
+
+/// Q227.
+#[test]
+fn an_old_value_that_fails_its_domain_keeps_no_sale_out() {
+    Split::postgres(
+        "CREATE DOMAIN mail AS char(3); CREATE DOMAIN login AS mail;
+        CREATE TABLE customers (id login PRIMARY KEY, others mail[]); INSERT INTO customers VALUES ('a', '{a}'), ('b@c', '{b}');
+        CREATE TABLE sales (id int PRIMARY KEY, customer login REFERENCES customers);
+        ALTER DOMAIN login ADD CHECK (VALUE LIKE '%@%') NOT VALID;",
+        "DELETE FROM customers WHERE id = 'a'; INSERT INTO sales VALUES (1, 'b@c');",
+        "",
+    )
+    .assert_applies_exactly("SELECT * FROM customers; SELECT * FROM sales;");
+}
+
+/// Q228.
+#[test]
+fn a_row_that_got_another_key_or_whose_rowid_was_reused_stays_unless_it_arrives() {
+    let split = Split::sqlite(
+        "CREATE TABLE seats (seat INT PRIMARY KEY, passenger); INSERT INTO seats VALUES (1, 'Ann'), (2, 'Ann'), (3, 'Cy');
+        CREATE TABLE sales (id INTEGER PRIMARY KEY, ticket); INSERT INTO sales VALUES (1, 'T1');
+        CREATE TABLE archive (id INTEGER PRIMARY KEY, ticket);",
+        "UPDATE seats SET seat = seat + 3;
+        INSERT INTO archive SELECT * FROM sales; DELETE FROM sales; INSERT INTO sales VALUES (NULL, 'B1');",
+        "INSERT INTO seats VALUES (4, 'Bob'); INSERT INTO archive VALUES (1, 'A1');",
+    );
+    split.recover();
+    let sql = split.read("changes.sql") + "SELECT * FROM seats ORDER BY seat; SELECT * FROM sales;";
+    assert_eq!(split.open("winner").sql(&sql), "1|Ann\n2|Ann\n4|Bob\n6|Cy\n1|T1");
+}
+
+/// Q229.
+#[test]
+fn a_sequence_need_not_be_idle_when_the_tables_are() {
+    let split = Split::postgres(
+        "CREATE TABLE sales (id int PRIMARY KEY); CREATE SEQUENCE camera;",
+        "SELECT setval('camera', 500); INSERT INTO sales VALUES (1);",
+        "",
+    );
+    split.recover();
+    let live = split.open("winner");
+    // The SQL gives up after some seconds, and this test must not depend on the machine's speed.
+    let sql = split.read("changes.sql").replace("'10s'", "'600s'").replace("'10 s'", "'600 s'");
+    std::thread::scope(|scope| {
+        let mut till = Till::open(&live, "BEGIN; INSERT INTO sales VALUES (2);");
+        let applying = scope.spawn(|| live.sql(&sql));
+        while live.sql("SELECT count(*) FROM pg_locks WHERE NOT granted;") == "0" {
+            assert!(!applying.is_finished());
+        }
+        assert_eq!(live.sql("SELECT nextval('camera');"), "501");
+        let _camera = Till::open(&live, "BEGIN; SELECT nextval('camera');");
+        till.enter("COMMIT;");
+        applying.join().unwrap();
+    });
+    assert_eq!(live.sql("SELECT count(*) FROM sales;"), "2");
+}
+
+/// Q222.
+#[test]
+fn a_row_that_stays_in_its_table_does_not_arrive_in_another() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INT PRIMARY KEY, receipt); INSERT INTO sales VALUES (1, 'r1');
+        CREATE TABLE kept (id INT PRIMARY KEY, receipt); CREATE TABLE dropped (id INT PRIMARY KEY);",
+        "INSERT INTO kept SELECT * FROM sales; DELETE FROM sales; DROP TABLE dropped;",
+        "",
+    );
+    assert_eq!(split.recover().gaps.len(), 1);
+    assert_eq!(split.list(), ["kept insert 1 maybe_moved", "sales delete 1 maybe_moved"]);
+}

@@ -119,7 +119,7 @@ pub(crate) trait Engine: Send + Sync {
     fn guarded(&self, statement: &Statement<'_>, purpose: Purpose) -> String;
     /// What comes before the mark's lines, before each, after each, and after all.
     fn mark(&self, scope: &Scope<'_>) -> [String; 4];
-    /// Checks the foreign keys of the rows that were touched, and moves the sequences.
+    /// Checks the foreign keys of the rows that were touched. By then the sequences have been moved.
     fn end(&self, scope: &Scope<'_>, purpose: Purpose) -> String;
     /// Passes on each fault with its change. It fails unless the script has run to its end.
     fn try_out(

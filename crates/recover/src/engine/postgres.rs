@@ -115,10 +115,7 @@ impl Postgres {
                 let table =
                     Table { database: Some(database.clone()), ..serde_json::from_str(&text)? };
                 match &kind[..] {
-                    "unlogged" => catalogue.gaps.push(format!(
-                        "{}: it is unlogged, so recovery empties it. No rows are listed.",
-                        table.title()
-                    )),
+                    "unlogged" => catalogue.unlogged.push(table),
                     _ => catalogue.tables.push(table),
                 }
             }

@@ -10,20 +10,18 @@ use crate::value::Value;
 
 const LOCK: &str = include_str!("postgres_lock.sql");
 const CHECK: &str = include_str!("postgres_check.sql");
+const SEQUENCES: &str = include_str!("postgres_sequences.sql");
 const TRY: &str = include_str!("postgres_try.sql");
 
 fn text(postgres: &Postgres, text: &str) -> String {
     postgres.literal(&Value::Text(text.into()))
 }
 
-pub(super) fn begin(postgres: &Postgres, scope: &Scope<'_>, purpose: Purpose) -> String {
+/// Begins a transaction, which ends at once in another database.
+fn open(postgres: &Postgres, scope: &Scope<'_>, purpose: Purpose) -> String {
     let database = scope.database.unwrap_or_default();
-    let mut sql = match purpose {
-        Purpose::Live => "\\set ON_ERROR_STOP on\n\\set QUIET on\n".into(),
-        Purpose::Trial => "SET client_encoding = 'UTF8';\n\n".to_owned(),
-    };
     // At another level it would not see the sales that it has waited for.
-    sql += "BEGIN ISOLATION LEVEL READ COMMITTED;\n";
+    let mut sql = "BEGIN ISOLATION LEVEL READ COMMITTED;\n".to_owned();
     let own = [
         ("client_encoding", "UTF8"),
         ("client_min_messages", "warning"),
@@ -45,22 +43,41 @@ CREATE TEMP TABLE twinvol_rows (change integer, part oid, before text, after tex
         text(postgres, &postgres.cluster),
         text(postgres, database)
     );
+    sql
+}
+
+pub(super) fn begin(postgres: &Postgres, scope: &Scope<'_>, purpose: Purpose) -> String {
+    let open = open(postgres, scope, purpose);
+    let once = format!(
+        "INSERT INTO twinvol_guard SELECT 'again', 0 WHERE to_regclass('twinvol_applied.{}') IS NOT NULL;\n",
+        scope.mark
+    );
     // A `regclass` takes no escapes in its names.
     let id = |it: &Name| {
         text(postgres, &format!("{}.{}", quoted(&it.schema, "\""), quoted(&it.table, "\"")))
     };
-    for table in &scope.changed {
-        sql += &format!("INSERT INTO twinvol_tables VALUES ({});\n", id(&table.name));
+    let tables = scope
+        .changed
+        .iter()
+        .map(|it| format!("INSERT INTO twinvol_tables VALUES ({});\n", id(&it.name)));
+    let lock = String::from_iter(tables) + LOCK + &once;
+    let sequences = scope.sequences.iter().map(|(name, used)| {
+        format!("INSERT INTO twinvol_sequences VALUES ({}, '{used}');\n", id(name))
+    });
+    match purpose {
+        // Skipped numbers do no harm. So each sequence moves by itself, and need not be idle when the tables are.
+        Purpose::Live => {
+            let moves = sequences.map(|it| format!("{open}{once}{it}{SEQUENCES}COMMIT;\n"));
+            format!(
+                "\\set ON_ERROR_STOP on\n\\set QUIET on\n{}{open}{lock}",
+                String::from_iter(moves)
+            )
+        }
+        Purpose::Trial => {
+            let sequences = String::from_iter(sequences);
+            format!("SET client_encoding = 'UTF8';\n\n{open}{sequences}{SEQUENCES}{lock}{TRY}\n")
+        }
     }
-    for (name, used) in &scope.sequences {
-        sql += &format!("INSERT INTO twinvol_sequences VALUES ({}, '{used}');\n", id(name));
-    }
-    sql += LOCK;
-    sql += &format!(
-        "INSERT INTO twinvol_guard SELECT 'again', 0 WHERE to_regclass('twinvol_applied.{}') IS NOT NULL;\n",
-        scope.mark
-    );
-    if purpose == Purpose::Trial { format!("{sql}{TRY}\n") } else { sql }
 }
 
 pub(super) fn guarded(postgres: &Postgres, statement: &Statement<'_>, purpose: Purpose) -> String {

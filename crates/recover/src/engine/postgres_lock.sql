@@ -1,4 +1,4 @@
--- Locks the changed tables, those that a foreign key ties to them, and the sequences. It waits only while it
+-- Locks the changed tables, and those that a foreign key ties to them. It waits only while it
 -- holds none of them, so it is part of no deadlock: if a later one is busy, it lets go, and begins with that.
 DO $$
 DECLARE
@@ -20,20 +20,13 @@ BEGIN
                 ), wanted AS (
                     SELECT id FROM tied
                     UNION SELECT relid FROM tied, pg_partition_tree(id)
-                    UNION SELECT id FROM twinvol_sequences
                 )
-                SELECT id, seqcache FROM wanted LEFT JOIN pg_sequence ON seqrelid = id
-                ORDER BY id IS DISTINCT FROM busy, seqcache IS NOT NULL, id
+                SELECT id FROM wanted ORDER BY id IS DISTINCT FROM busy, id
             LOOP
                 busy := next.id;
-                IF next.seqcache IS NULL THEN
-                    -- A weaker mode would let a till lock a row, and then wait for the table.
-                    EXECUTE format('LOCK TABLE ONLY %s IN EXCLUSIVE MODE%s', next.id,
-                        CASE current_setting('lock_timeout') WHEN '1ms' THEN ' NOWAIT' END);
-                ELSE
-                    -- This changes nothing, but locks it, and makes each session forget the numbers that it has cached.
-                    EXECUTE format('ALTER SEQUENCE %s CACHE %s', next.id, next.seqcache);
-                END IF;
+                -- A weaker mode would let a till lock a row, and then wait for the table.
+                EXECUTE format('LOCK TABLE ONLY %s IN EXCLUSIVE MODE%s', next.id,
+                    CASE current_setting('lock_timeout') WHEN '1ms' THEN ' NOWAIT' END);
                 PERFORM set_config('lock_timeout', '1ms', true);
             END LOOP;
             EXIT;

@@ -122,6 +122,7 @@ impl Sqlite {
             database: None,
             name: Name::clone(name),
             last: rows.get(&name.table).copied().flatten(),
+            cycles: false,
         };
         Ok(tables.iter().map(sequence).collect())
     }

@@ -112,12 +112,6 @@ fn write_lists(
 /// A table that cannot be compared exactly is a gap only if the loser changed it.
 fn gaps(plan: &Plan<'_>, tallies: &[Tally]) -> Vec<String> {
     let mut gaps = plan.gaps.clone();
-    let may_have_moved = tallies.iter().any(|it| it.conflicts.contains_key(&Conflict::MaybeMoved));
-    if let Some(file) = plan.new_neighbour.as_ref().filter(|_| may_have_moved) {
-        gaps.push(format!(
-            "The loser made the database {file}, and may have moved rows there. Its deletes are listed, without SQL."
-        ));
-    }
     for (compared, tally) in plan.tables.iter().zip(tallies) {
         for conflict in [
             Conflict::NoKey,

@@ -9,7 +9,7 @@ use crate::case::Folder;
 use crate::engine::Purpose;
 
 const HEADER: &str = "-- Made by `twinvol recover`: the loser's changes that have no conflict.
--- It is one transaction, and changes nothing unless every row is still as expected.
+-- They are one transaction, which changes nothing unless every row is still as expected.
 -- The number with each statement is that of its change in the lists.
 ";
 
