@@ -17,7 +17,7 @@ The loser's whole version is searched, if the SQL would remove a row. Rows that 
 
 ## Test
 
-`a_new_archive_anywhere_in_the_version_keeps_its_rows_in_the_database`
+`a_new_archive_anywhere_in_the_version_keeps_its_rows_in_the_database`. `a_sale_that_the_loser_exported_to_a_text_file_stays` is expected to fail.
 
 ## Cost
 

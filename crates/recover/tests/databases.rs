@@ -1530,3 +1530,16 @@ fn a_row_that_stays_in_its_table_does_not_arrive_in_another() {
     assert_eq!(split.recover().gaps.len(), 1);
     assert_eq!(split.list(), ["kept insert 1 maybe_moved", "sales delete 1 maybe_moved"]);
 }
+
+/// Q220, still open: only SQLite files count as archives.
+#[test]
+#[should_panic(expected = "the exported sale is deleted")]
+fn a_sale_that_the_loser_exported_to_a_text_file_stays() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id TEXT PRIMARY KEY, day); INSERT INTO sales VALUES ('old', 1);",
+        "DELETE FROM sales;",
+        "",
+    );
+    fs::write(split.path("loser/day-1.csv"), "old,1\n").unwrap();
+    assert_eq!(split.recover().conflicts, 1, "the exported sale is deleted");
+}
