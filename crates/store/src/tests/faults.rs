@@ -380,6 +380,12 @@ fn a_store_with_twins_agrees_with_its_model_through_bad_stretches_too() {
     assert!(stretches > 100, "only {stretches} stretches struck");
 }
 
+#[test]
+#[should_panic(expected = "block 140002 is lost")]
+fn a_block_that_was_repaired_in_the_log_stays_sound() {
+    run(1_000_002_507);
+}
+
 /// Dumps are refused until the journal and the log are full, with a batch open.
 #[test]
 fn a_full_disk_does_not_leave_the_next_commit_and_the_next_dump_waiting_for_each_other() {
