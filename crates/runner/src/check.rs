@@ -10,7 +10,7 @@ use twinvol_service::runner::FailedCheck;
 
 use crate::settings::Settings;
 use crate::tool;
-use crate::work::Work;
+use crate::work::{self, Work};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 const LIMIT: &str = "30s";
@@ -24,6 +24,8 @@ pub(crate) struct Check {
     command: String,
     tries: Arc<Mutex<Tries>>,
     trier: Option<Trier>,
+    /// What the runner had written before the first try.
+    own_bytes: u64,
     stillness: Option<Stillness>,
 }
 
@@ -71,9 +73,9 @@ impl Trier {
 
 impl Check {
     pub(crate) fn start(command: String) -> Check {
-        let tries = Arc::<Mutex<Tries>>::default();
+        let (tries, own_bytes) = (Arc::<Mutex<Tries>>::default(), work::own_written_bytes());
         let trier = Some(Trier::start(command.clone(), tries.clone()));
-        Check { command, tries, trier, stillness: None }
+        Check { command, tries, trier, own_bytes, stillness: None }
     }
 
     /// Ends its command, until the next look.
@@ -87,8 +89,12 @@ impl Check {
             self.tries.lock().expect("nothing panics with it").clone();
         let earlier = self.stillness.take();
         let began = open_since.filter(|it| it.elapsed() >= USUAL)?;
-        self.stillness =
-            Stillness::after(earlier, began, Work::of(settings).idle_bytes(), Instant::now());
+        self.stillness = Stillness::after(
+            earlier,
+            began,
+            Work::of(settings, work::own_written_bytes() > self.own_bytes).idle_bytes(),
+            Instant::now(),
+        );
         Some(FailedCheck {
             has_passed,
             lasted: began.elapsed(),

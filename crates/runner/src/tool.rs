@@ -8,9 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, kill_process_group, pidfd_open};
 
 const CALL_OFF_INTERVAL: Duration = Duration::from_millis(50);
+/// The exit status of `timeout`.
+const TIMED_OUT: i32 = 124;
 /// The rest of a complaint is read and dropped.
 const COMPLAINT_BYTES: usize = 4096;
 
@@ -65,6 +67,10 @@ fn wait(mut child: Child, is_called_off: &dyn Fn() -> bool) -> io::Result<(ExitS
         let status = child.try_wait()?;
         pipe.take_if(|it| read_some(it, &mut errors));
         if let Some(status) = status {
+            // `timeout` leads a group, and ends with its shell. A program under that may have caught the signal.
+            if is_told || status.code() == Some(TIMED_OUT) {
+                let _it_may_be_empty = kill_process_group(pid, Signal::KILL);
+            }
             pipe.into_iter().for_each(discard);
             return Ok((status, errors));
         }
@@ -116,6 +122,22 @@ mod tests {
         let child = run("sh", ["-c", "sleep 60 & echo $!"]).unwrap();
         assert!(std::fs::read_link(format!("/proc/{child}/exe")).is_ok(), "it has ended");
         run("sh", ["-c", "kill $0", &child]).unwrap();
+    }
+
+    #[test]
+    fn a_command_that_catches_the_signal_is_killed_once_it_is_called_off() {
+        let scratch = tempfile::TempDir::new().unwrap();
+        let file = scratch.path().join("pid");
+        let command = format!(
+            "sh -c 'trap \"\" TERM; echo $$ >{0}.new; mv {0}.new {0}; exec sleep 100'; true",
+            file.display()
+        );
+        shell(&command, "60s", &|| file.exists()).unwrap_err();
+        let pid = std::fs::read_to_string(&file).unwrap();
+        assert!((0..600).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            std::fs::read_link(format!("/proc/{}/exe", pid.trim())).is_err()
+        }));
     }
 
     /// Q65.

@@ -1,6 +1,6 @@
 //! Starts and stops the service's units, and guards them from starting in any other way.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use crate::settings::Settings;
 use crate::systemd::{Properties, systemctl, systemctl_unless};
 use crate::tool::go_on;
 use crate::work::{Progress, Work};
-use crate::{tool, watch};
+use crate::{members, tool, watch};
 
 const CONFIGURATION: &str = "/etc/systemd/system";
 /// How long a unit that is optional, or has hung, may take to stop.
@@ -102,8 +102,14 @@ pub(crate) fn stop(settings: &Settings, have_hung: bool) -> Result<()> {
             return stop_or_kill(&plan.units);
         }
         let progress = RefCell::new(Progress::new(Instant::now()));
+        // systemd first stops the units that depend on these, so their work counts too.
+        let awaited = LazyCell::new(|| {
+            let mut awaited = settings.clone();
+            go_on(members::with_dependents(&plan.units).map(|it| awaited.plan.units.extend(it)));
+            awaited
+        });
         stop_until(&plan.units, &|| {
-            progress.borrow_mut().is_over(Instant::now(), || Work::of(settings))
+            progress.borrow_mut().is_over(Instant::now(), || Work::of(&awaited, false))
         })
     })
 }
@@ -126,10 +132,18 @@ fn stop_until(units: &[String], is_late: &dyn Fn() -> bool) -> Result<()> {
         let began = Instant::now();
         let is_late = || began.elapsed() >= STOP_LIMIT;
         stopped = systemctl_unless(&["stop"], units, &is_late);
-        was_late = stopped.is_err() && is_late();
+        // With nothing left of them, it is systemd that does not get on.
+        was_late = stopped.is_err() && is_late() && processes_of(units).into_iter().any(lives);
     }
     ensure!(!was_late, "{} did not end when killed; restart this machine", units.join(" "));
-    stopped.map(drop)
+    // They have ended all the same, and so the service can move.
+    go_on(stopped.map(drop));
+    Ok(())
+}
+
+fn lives(process: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", process.as_raw_nonzero()));
+    status.is_ok_and(|it| !it.contains("(zombie)"))
 }
 
 /// At once, and systemd does not start them again.
@@ -218,7 +232,7 @@ mod tests {
     #[test]
     fn a_stop_leaves_no_process_of_its_units_and_ends_no_other() {
         let (job, other) = (Member::start(), Member::start());
-        let _systemd_refuses = stop_until(std::slice::from_ref(&job.unit), &|| false);
+        stop_until(std::slice::from_ref(&job.unit), &|| false).unwrap();
         assert!(!job.runs() && other.runs());
     }
 

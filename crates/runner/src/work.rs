@@ -38,7 +38,7 @@ pub(crate) struct Progress {
 impl Work {
     /// That of the units' processes, and of any others with a file on the volume, such as a unit's container.
     /// Optional units and the check itself say nothing about the till.
-    pub(crate) fn of(settings: &Settings) -> Work {
+    pub(crate) fn of(settings: &Settings, does_check_write: bool) -> Work {
         let plan = &settings.plan;
         let device = mount::device_at(plan.mount_point()).unwrap_or_default();
         let ignored = [&plan.optional[..], &[units::runner(&settings.name)]].concat();
@@ -56,8 +56,10 @@ impl Work {
                 }
             }
         }
-        // Then the writer is in the kernel, or closes each file. Only an optional unit could pass for it.
-        if let Some(device) = device.filter(|_| !has_open_file && plan.optional.is_empty()) {
+        // Then the writer is in the kernel, or closes each file. Only an optional unit or the check could pass for it.
+        if let Some(device) =
+            device.filter(|_| !has_open_file && plan.optional.is_empty() && !does_check_write)
+        {
             work.bytes = work.bytes.wrapping_add(bytes_moved(device));
         }
         work
@@ -105,6 +107,12 @@ impl Progress {
         }
         now >= (self.worked_at + STILL_STOP).min(self.began + LONGEST_STOP)
     }
+}
+
+/// What the runner and its commands that have ended have written, to any disk.
+pub(crate) fn own_written_bytes() -> u64 {
+    let io = read(Path::new("/proc/self"), "io");
+    io.lines().find_map(|it| it.strip_prefix("write_bytes: ")?.parse().ok()).unwrap_or(0)
 }
 
 fn bytes_moved(device: u64) -> u64 {
@@ -157,11 +165,26 @@ mod tests {
         settings.plan.mount.clone_from(&point);
         let seems_to_work = [vec![], vec!["camera.service".to_owned()]].map(|optional| {
             settings.plan.optional = optional;
-            let before = Work::of(&settings).idle_bytes();
+            let before = Work::of(&settings, false).idle_bytes();
             tool::run("sh", ["-ec", "echo sale >>$0/receipts; sync $0/receipts", &point]).unwrap();
-            Work::of(&settings).idle_bytes() != before
+            Work::of(&settings, false).idle_bytes() != before
         });
+        settings.plan.optional.clear();
+        let probe = format!("mkdir {point}.once && echo ok >{point}/probe; false");
+        let mut check = crate::check::Check::start(probe);
+        // These reads stand for the check's further tries, and are no writes of this process's.
+        let is_still = (0..240).any(|_| {
+            thread::sleep(Duration::from_millis(250));
+            tool::run(
+                "sh",
+                ["-ec", "dd if=$0/receipts of=/dev/null bs=4k iflag=direct,noatime", &point],
+            )
+            .unwrap();
+            check.look(&settings).is_some_and(|it| it.idle > Duration::ZERO)
+        });
+        drop(check);
         mount::abandon(&point).unwrap();
+        assert!(is_still, "the check's own writes pass for work");
         assert_eq!(seems_to_work, [true, false]);
     }
 

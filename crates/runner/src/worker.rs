@@ -53,6 +53,8 @@ pub(crate) struct Board {
     pub(crate) seen_at: Instant,
     /// How long each question to systemd has failed.
     pub(crate) unwatched: Duration,
+    /// When the runner last went on after standing still itself, which is no fault of the daemon's.
+    pub(crate) woke_at: Instant,
     /// When the daemon last answered.
     pub(crate) heard_at: Instant,
     /// What the last review of the settings has found.
@@ -99,6 +101,7 @@ impl Board {
             failed_check: None,
             seen_at: Instant::now(),
             unwatched: Duration::ZERO,
+            woke_at: Instant::now(),
             heard_at: Instant::now(),
             is_leaving: false,
             is_halting: false,
@@ -169,7 +172,10 @@ impl Worker {
     pub(crate) fn waited(&self, running: &Running) -> Option<Duration> {
         match running.attachment {
             Some(_) => running.detached_for(),
-            None => Some(self.board().heard_at.elapsed()).filter(|it| *it >= LOOK_INTERVAL),
+            None => {
+                let board = self.board();
+                Some(board.heard_at.max(board.woke_at).elapsed()).filter(|it| *it >= LOOK_INTERVAL)
+            }
         }
     }
 

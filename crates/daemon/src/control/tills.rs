@@ -15,6 +15,8 @@ use crate::service::Sighting;
 
 /// A connection that has ended is kept for this long, since the two nodes may just have parted.
 const NEWS_OF_PARTING: Duration = Duration::from_secs(2);
+/// One that has been reset is not in the table, and ends only when its process closes it.
+const AWAITED_END: Duration = Duration::from_secs(5);
 
 pub(super) struct Tills {
     /// `None` if the kernel does not show its sockets.
@@ -24,16 +26,20 @@ pub(super) struct Tills {
     earlier: Option<BTreeSet<u64>>,
     /// The systemd service of each listener, if it has one.
     owners: BTreeMap<u64, Option<String>>,
-    lines: BTreeMap<u64, Line>,
+    /// `None` unless the last look has read the table.
+    lines: Option<BTreeMap<u64, Line>>,
     is_apart: bool,
 }
 
 /// What has been counted of one connection.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Line {
     counted: Option<Connection>,
     /// As it was at a look that found some of its data unacknowledged.
     awaited: Option<Connection>,
+    /// All that it has sent beyond this is newer than the last look.
+    seen_bytes: u64,
+    seen_at: Instant,
 }
 
 impl Tills {
@@ -43,7 +49,7 @@ impl Tills {
             ended: Vec::new(),
             earlier: None,
             owners: BTreeMap::new(),
-            lines: BTreeMap::new(),
+            lines: None,
             is_apart: true,
         }
     }
@@ -68,7 +74,8 @@ impl Tills {
         self.ended.retain(|it| it.sent_at.elapsed() < NEWS_OF_PARTING);
         self.ended.extend(self.ends.iter().flat_map(Ends::take));
         let (at, mut answers) = (Instant::now(), Vec::new());
-        let last_lines = std::mem::take(&mut self.lines);
+        let (was_watching, mut lines) =
+            (self.lines.is_some(), self.lines.take().unwrap_or_default());
         if let Some(TcpTable { listeners, connections }) = table {
             self.learn_owners(&listeners);
             // One that has ended since the table was read is in both, and its end is the later.
@@ -78,16 +85,21 @@ impl Tills {
             let is_up = report.stage == Stage::Running
                 || (report.stage == Stage::Starting && report.may_sell);
             report.may_sell |= !is_up && tills.values().any(|it| it.is_held);
+            lines.retain(|id, it| tills.contains_key(id) || at < it.seen_at + AWAITED_END);
             for (id, connection) in tills {
-                let last = last_lines.get(&id).copied();
+                let last = lines.get(&id).copied();
                 let has_lasted = last.is_some() && connection.is_held;
-                let line = self.lines.entry(id).or_insert(last.unwrap_or_default());
+                let seen_bytes = if was_watching { 0 } else { connection.sent_bytes };
+                let new = Line { counted: None, awaited: None, seen_bytes, seen_at: at };
+                let line = lines.entry(id).or_insert(new);
+                line.seen_at = at;
                 answers.extend(line.follow(connection).map(|(count, sent_at)| Answers {
                     count,
                     age: at.saturating_duration_since(sent_at),
                     may_be_refusals: !is_up && !has_lasted,
                 }));
             }
+            self.lines = Some(lines);
         }
         Sighting { at, answers: self.ends.as_ref().map(|_| answers) }
     }
@@ -122,13 +134,44 @@ impl Line {
         let has_arrived = |it: &Connection| it.sent_bytes <= now.acknowledged_bytes;
         let arrived = [Some(now), self.awaited].into_iter().flatten().find(has_arrived);
         self.awaited = self.awaited.filter(|it| !has_arrived(it)).or(Some(now));
-        let arrived =
-            arrived.filter(|it| it.sent_bytes > self.counted.map_or(0, |it| it.sent_bytes))?;
+        let is_new = |it: &Connection| it.sent_bytes > self.counted.map_or(0, |it| it.sent_bytes);
+        let seen_bytes = std::mem::replace(&mut self.seen_bytes, now.sent_bytes);
+        let Some(arrived) = arrived.filter(is_new) else {
+            // A client that has its answer says goodbye, and is gone before the server's own goodbye comes.
+            let has_some = (seen_bytes + 1..now.sent_bytes).contains(&now.acknowledged_bytes);
+            return has_some.then_some((1, now.sent_at.min(now.received_at)));
+        };
         // Of what came before the first look, only the last answer's time is known.
         let segments = self
             .counted
             .replace(arrived)
             .map(|it| arrived.sent_segments.saturating_sub(it.sent_segments));
         Some((segments.unwrap_or(1).max(1).into(), arrived.sent_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As with `psql -c`, which is gone before the last record of TLS reaches it.
+    #[test]
+    fn an_answer_counts_although_the_servers_goodbye_is_never_acknowledged() {
+        let (at, place) = (Instant::now(), ([192, 0, 2, 10], 5432).into());
+        let ended = Connection {
+            id: 1,
+            own: place,
+            other: place,
+            is_held: false,
+            sent_bytes: 2024,
+            acknowledged_bytes: 2000,
+            sent_segments: 6,
+            sent_at: at,
+            received_at: at,
+        };
+        let follow = |seen_bytes| {
+            Line { counted: None, awaited: None, seen_bytes, seen_at: at }.follow(ended)
+        };
+        assert_eq!([0, 1900, 2000, 2024].map(follow), [Some((1, at)), Some((1, at)), None, None]);
     }
 }

@@ -53,6 +53,8 @@ pub struct Connection {
     pub sent_segments: u32,
     /// When the last of them left.
     pub sent_at: Instant,
+    /// When data last came.
+    pub received_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -132,6 +134,7 @@ impl TcpTable {
         let info = attribute(socket, TCP_INFO)?;
         let short = |at| bytes(info, at).map(u32::from_ne_bytes);
         let long = |at| bytes(info, at).map(u64::from_ne_bytes);
+        let time = |at| Instant::now().checked_sub(Duration::from_millis(short(at)?.into()));
         let has_inode = bytes(socket, 68)? != [0; 4];
         self.connections.push(Connection {
             id,
@@ -141,7 +144,8 @@ impl TcpTable {
             sent_bytes: long(200)?.saturating_sub(long(208)?),
             acknowledged_bytes: long(120)?,
             sent_segments: short(156)?.saturating_sub(short(100)?),
-            sent_at: Instant::now().checked_sub(Duration::from_millis(short(44)?.into()))?,
+            sent_at: time(44)?,
+            received_at: time(52)?,
         });
         Some(())
     }

@@ -83,7 +83,9 @@ impl Service {
 
     pub(super) fn end_hang(&mut self) {
         let reason = match self.hang(HUNG) {
-            _ if self.now >= self.had_volume_at + WITHOUT_VOLUME => STRANDED.into(),
+            _ if self.now >= self.had_volume_at + WITHOUT_VOLUME + self.outlook.reprieve => {
+                STRANDED.into()
+            }
             Some(symptom) => format!("its units have hung for {} s, and {symptom}", HUNG.as_secs()),
             None => return,
         };
