@@ -22,7 +22,3 @@ It is passed in the environment, which only root can read. The shell unsets it f
 ## Cost
 
 None. A password that the command itself gives a program as an argument is still seen.
-
-## After the fix
-
-An independent tester found an older fault beside it. A fence that caught `SIGTERM` ran on after it was called off, since `timeout` ends with its shell. What is left of the command is now killed. Test: `a_command_that_catches_the_signal`.

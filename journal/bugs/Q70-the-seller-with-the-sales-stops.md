@@ -26,8 +26,3 @@ On real daemons, `a_few_sales_outweigh_writes` and `a_till_that_connects_for_eac
 
 While the pair is not level, the seller reads the TCP table ten times a second, and saves its record once a second. The note and the record have new optional fields. Beside an earlier build, writes decide as before.
 A seller that takes its address back shares it with its rival for a few seconds.
-
-## After the fix
-
-An independent tester found that `psql -c` was not counted under TLS. The client is gone before the server's last record, so the connection never had all of its data acknowledged. Now any newly acknowledged data counts. Test: `an_answer_counts_although_the_servers_goodbye`.
-Such a sale is still missed in the first 0.2 s after the two part, when nothing shows which of its data is new.

@@ -22,7 +22,3 @@ Wherever the runner would detach a device, it kills units that have none. It als
 ## Cost
 
 A guest whose daemon is away for more than 90 s boots afresh, unless `--takeover` is `never`. Without an address, a standby takes over from a crashed daemon sooner than that, and both guests run until the 90 s are over.
-
-## After the fix
-
-An independent tester froze the whole machine for 100 s. On waking, the runner took that for its daemon's absence, and killed a guest that had the sales. The 90 s now begin again after the runner itself has stood still. The same test has that case.

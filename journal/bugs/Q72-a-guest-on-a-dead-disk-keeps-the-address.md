@@ -22,7 +22,3 @@ Units without a mount raise the alarm after 4 s with neither a disk nor the link
 ## Cost
 
 None. A guest that hangs while it sells through the peer still only raises the alarm, since its node does not count those writes.
-
-## After the fix
-
-An independent tester found that a disk which only hung in a cut got the guest killed after 30 s. Such a disk now first has its `last_disk_timeout`. Test: `a_virtual_machine_waits_in_a_cut`.

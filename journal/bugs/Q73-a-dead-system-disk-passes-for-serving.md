@@ -22,7 +22,3 @@ Serving expires 30 s after the units were last seen, whether the look fails or i
 ## Cost
 
 A sync of the mount that takes 30 s raises `NOT_SERVING` too. A runner that is stuck, and does not fail, only raises the alarm.
-
-## After the fix
-
-An independent tester found that the move killed the units, took the failed `systemctl stop` for an obstacle, and tried to start them again. A stop is now done once nothing of the units is left. Test: `a_stop_leaves_no_process_of_its_units`.

@@ -22,7 +22,3 @@ A stop kills units that have done no work for 60 s, or that take ten minutes. It
 ## Cost
 
 A unit that sleeps for a minute in its stop, or works for ten, is killed, whatever its `TimeoutStopSec=` is.
-
-## After the fix
-
-An independent tester found that a till was killed while systemd was still stopping a busy unit that depends on it. The work of such units now counts. Only the tester's script shows that, since it takes systemd.

@@ -22,7 +22,3 @@ Those threads count if a member is an NFS unit. And if no process has a file ope
 ## Cost
 
 Beside an optional unit, another writer in the kernel is still not seen. The journal's writes cannot be put down to a unit.
-
-## After the fix
-
-An independent tester found that a check which writes to the volume passed for the units' work. The device does not count once the check has written to any disk. The same test has that case.
