@@ -198,7 +198,11 @@ impl Catalogue {
         }
         let is_other =
             |it: &Backup| self.ledger.seen.get(name).is_some_and(|seen| *seen != it.record.digest);
+        let least_edition = self.ledger.editions.get(name).copied().unwrap_or(0);
         let damage = match backup {
+            Ok(backup) if backup.edition < least_edition => {
+                Damaged::missing(&record_key(name, least_edition))
+            }
             Ok(backup) if is_other(&backup) => {
                 let key = record_key(name, backup.edition);
                 Damaged(format!("the object {key} has been overwritten"))
@@ -245,6 +249,11 @@ impl Catalogue {
 
     pub(crate) fn is_removed(&self, name: &str) -> bool {
         self.ledger.removed.contains(name)
+    }
+
+    /// Of the records that a prune has rewritten.
+    pub(crate) fn editions(&self) -> impl Iterator<Item = (String, u64)> {
+        self.all.iter().filter(|it| it.1.edition > 0).map(|(name, it)| (name.clone(), it.edition))
     }
 
     pub(crate) fn is_pruned(&self, name: &str) -> bool {

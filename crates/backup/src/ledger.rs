@@ -26,6 +26,8 @@ pub(crate) struct Ledger {
     pub(crate) is_complete: bool,
     /// The backups that were whole, and stay.
     pub(crate) seen: BTreeMap<String, Digest>,
+    /// The editions that have been written. No lower one counts.
+    pub(crate) editions: BTreeMap<String, u64>,
     /// Each was the last of a side, and stays whatever a later record claims.
     pub(crate) sides: BTreeSet<String>,
     /// Plans that a depot has given up and that may have been whole, and since when that is known.
@@ -84,7 +86,11 @@ impl Ledger {
     }
 
     pub(crate) fn check_readable(&self) -> Result<()> {
-        let advise = |it| anyhow::bail!("{it}; put it back, or delete {LEDGER} to begin a new one");
+        let advise = |it| {
+            anyhow::bail!(
+                "{it}; put it back, or delete {LEDGER} to begin a new one, which cannot tell what has gone missing"
+            )
+        };
         self.damage.as_ref().map_or(Ok(()), advise)
     }
 

@@ -97,8 +97,11 @@ impl Keep {
             let line = line.filter(|it| catalogue.get(it).is_some());
             let mut line = Vec::from_iter(line.map(|it| &catalogue.all[it]));
             line.sort_by_key(|it| (it.arrived_unix_seconds, it.record.plan.number()));
+            // A copy to another store arrives in any order.
+            let mut by_number = line.clone();
+            by_number.sort_by_key(|it| it.record.plan.number());
             for &(count, period) in &self.0 {
-                for time in DATES {
+                for (time, line) in [(DATES[0], &line), (DATES[1], &line), (DATES[1], &by_number)] {
                     let dated = line.iter().rev().map(|it| (period.of(it, time(it)), it));
                     let firsts = BTreeMap::from_iter(dated).into_values().rev().take(count);
                     kept.extend(firsts.map(|it| it.record.plan.name.clone()));

@@ -151,6 +151,37 @@ fn a_second_pair_leaves_an_unfinished_first_backup_alone() {
     assert!(each(&list(&url), "name")[0].starts_with("000001-"));
 }
 
+/// Q48.
+#[test]
+fn either_node_of_a_rebuilt_pair_sends_its_first_backup() {
+    let [old, new] = [(); 2].map(|()| depot().size_bytes(16 * MIB).start());
+    let (folder, url) = set_folder(&old, &[]);
+    let mut record = Record::written(&old.a, 0..10);
+    send(&old.a);
+    new.a.run("restore", &["--from", &url, "--yes"]).ok();
+    new.assert_level(&record);
+    wait_until("b has the note", || !entries(new.b.run("snapshots", &["--json"])).is_empty());
+    new.a.kill();
+    new.b.wait_for("separated");
+    record.write(&new.b, [20]);
+    backup(&["set", dir(&new.b), "--to", &url]).ok();
+    record.assert_in_image(&restore_by_hand(&folder, &send_alone(&new.b)));
+}
+
+/// Q47.
+#[test]
+fn a_copy_that_was_dropped_with_the_newest_backup_goes_with_the_next() {
+    let pair = depot().size_bytes(16 * MIB).cuttable().start();
+    let (_, url) = set_folder(&pair, &[]);
+    let record = Record::written(&pair.a, 0..10);
+    send(&pair.a);
+    diverge_and_resolve(&pair, record);
+    let newest = send(&pair.a);
+    backup(&["prune", &url, "--keep", "9", "--drop", &newest, "--drop", &copies(&url)[0]]).ok();
+    backup(&["run", dir(&pair.a), "--full"]).ok();
+    assert_eq!(copies(&url).len(), 1);
+}
+
 /// Q50.
 #[test]
 fn set_takes_a_new_secret_by_itself() {

@@ -373,7 +373,10 @@ impl Depot {
         };
         let base =
             standing.base(&self.catalogue, report, copy.size_bytes).filter(|_| copy.is_volume());
-        let name = format!("{:06}-copy-{}", self.catalogue.last_number, copy.id);
+        let mut names =
+            (self.catalogue.last_number..).map(|it| format!("{it:06}-copy-{}", copy.id));
+        let name =
+            names.find(|it| !self.catalogue.is_removed(it)).expect("there is no end of them");
         // It is the other side's to send, or was spoilt. The next backup gives it another name.
         if self.catalogue.has_heard_of(&name) {
             return Ok(Step::Done);

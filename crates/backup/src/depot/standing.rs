@@ -77,16 +77,16 @@ impl<'a> Standing<'a> {
         let status = &report.status;
         // Both nodes have this one volume, so whatever else they know of has been decided against.
         let is_agreed = status.state == State::Connected && status.backup_flaw.is_none();
-        let recent = since_last_backup(report, catalogue).iter().rev();
-        let restore =
-            recent.filter(|it| is_agreed || it.node == status.node).find_map(node::restored_from);
-        let restore = restore.filter(|it| catalogue.has_heard_of(it.backup));
-        let highest_then = restore.as_ref().map(|it| it.highest);
-        let mut follows = Vec::new();
-        if let Some(node::Restored { backup, write: Some(write), .. }) = restore {
-            let Lineage { has_all, is_replaced, .. } = lineage(&[write])?;
-            let restored = catalogue.get(backup).filter(|it| it.plan.kind == Kind::Volume);
-            follows.extend(restored.filter(|_| has_all && !is_replaced));
+        let mut recent = since_last_backup(report, catalogue).iter().rev();
+        let note = recent.find_map(|it| Some((node::restored_from(it)?, &it.node)));
+        let (mut follows, mut highest_then) = (Vec::new(), None);
+        if let Some((restored, node)) = note.filter(|it| catalogue.has_heard_of(it.0.backup)) {
+            let found = restored.write.map(|it| lineage(&[it])).transpose()?;
+            let has_data = found.is_some_and(|it| it.has_all && !it.is_replaced);
+            highest_then =
+                (has_data || is_agreed || *node == status.node).then_some(restored.highest);
+            let backup = catalogue.get(restored.backup);
+            follows.extend(backup.filter(|it| has_data && it.plan.kind == Kind::Volume));
         }
 
         let is_own = |plan: &Plan, found: &Lineage| {

@@ -3,14 +3,18 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
+use twinvol_history::WriteNumber;
 
 use super::{Wish, imports};
 use crate::catalogue::Catalogue;
-use crate::format::{Plan, plan_key};
+use crate::format::{Kind, Plan, plan_key};
 use crate::ledger::Ledger;
 use crate::retention::HOLD_SECONDS;
 use crate::store::{Damaged, Store};
 use crate::survey::Survey;
+
+/// Far more than a depot names.
+const MOST_JOINED: usize = 64;
 
 pub(super) struct Choice {
     /// Backups, and whatever else is dropped by name.
@@ -66,10 +70,13 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
         kept.extend(plan.needs().cloned());
     }
     let mut given_up = catalogue.given_up.clone();
-    for (name, _) in ledger.given_up.iter().filter(|it| now.saturating_sub(*it.1) < HOLD_SECONDS) {
-        let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?;
-        let needs = plan.map(|it| Vec::from_iter(it.0.needs().cloned())).unwrap_or_default();
-        if !needs.iter().any(is_dropped) {
+    for (name, since) in &ledger.given_up {
+        let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?.ok().map(|it| it.0);
+        // No later backup has a copy's sales.
+        let is_held = now.saturating_sub(*since) < HOLD_SECONDS
+            || plan.as_ref().is_some_and(|it| it.kind == Kind::Copy);
+        let needs = Vec::from_iter(plan.iter().flat_map(Plan::needs).cloned());
+        if is_held && !is_dropped(name) && !needs.iter().any(is_dropped) {
             given_up.remove(name);
             kept.extend(needs);
         }
@@ -91,8 +98,24 @@ fn sides(catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
         place.is_some_and(|it| it + 1 == heads.len() || catalogue.all[name].is_recent(now))
     };
     let ended = ends.iter().map(|it| &it.plan.name).filter(|it| !goes_on(it));
-    // Only a depot's own record says which sides it has joined; an edition also names their forerunners.
-    let joins = catalogue.backups().filter(|it| it.edition == 0).map(|it| &it.record.plan.follows);
-    let joined = joins.filter(|it| it.len() > 1).flatten();
-    ended.chain(joined).filter(|it| catalogue.get(it).is_some()).cloned().collect()
+    // An edition also names forerunners, so it is asked only if no ledger has had the depot's own record.
+    let joins = catalogue.backups().filter(|it| it.edition == 0 || !catalogue.ledger.is_complete);
+    let joined = joins.flat_map(|join| {
+        let follows = join.record.plan.follows.iter().filter_map(|it| catalogue.get(it));
+        let follows = Vec::from_iter(follows.map(|it| &it.plan).take(MOST_JOINED));
+        let is_side = |it: &&Plan| !follows.iter().any(|other| is_within(it, other));
+        let sides = Vec::from_iter(follows.iter().copied().filter(is_side).map(|it| &it.name));
+        if sides.len() > 1 { sides } else { Vec::new() }
+    });
+    ended.chain(joined).cloned().collect()
+}
+
+/// Their tips show that `other` has every write of `plan`, as after a cut in which one node wrote.
+fn is_within(plan: &Plan, other: &Plan) -> bool {
+    let has = |write: &WriteNumber| {
+        other.tip.iter().any(|it| it.generation == write.generation && it.count >= write.count)
+    };
+    !plan.tip.is_empty()
+        && plan.tip.iter().all(has)
+        && (plan.tip != other.tip || plan.name < other.name)
 }

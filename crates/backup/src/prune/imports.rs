@@ -18,12 +18,16 @@ const MOST_PIECES: usize = 64;
 /// The backups that such a claim is made of, in the records that no prune has seen yet.
 pub(super) fn may_be_replaced(store: &Store, catalogue: &Catalogue) -> Result<Vec<String>> {
     let mut found = Vec::new();
-    for backup in catalogue.backups().filter(|it| it.edition == 0) {
+    for backup in catalogue.backups() {
         let new = &backup.record.plan;
-        if new.lineage.is_some() || catalogue.ledger.seen.contains_key(&new.name) {
+        if catalogue.ledger.seen.contains_key(&new.name) {
             continue;
         }
         for Record { plan: old, .. } in new.follows.iter().filter_map(|it| catalogue.get(it)) {
+            // An edition also has the claims of the records that it has outlasted.
+            if new.lineage.is_some() && (backup.edition == 0 || old.lineage.is_some()) {
+                continue;
+            }
             let is_known = |generation| old.tip.iter().any(|it| it.generation == generation);
             if old.tip.is_empty() || new.tip.iter().all(|it| is_known(it.generation)) {
                 continue;

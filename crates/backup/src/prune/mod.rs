@@ -108,6 +108,7 @@ fn try_prune(store: &Store, wish: &Wish) -> Result<Option<Pruned>> {
             return Ok(None);
         }
         deleted_bytes = prune.compact()?;
+        prune.change_ledger(|it| it.editions.clear())?;
     }
     Ok(Some(Pruned { removed: gone, kept: prune.catalogue.records().len(), deleted_bytes }))
 }
@@ -116,6 +117,7 @@ impl Prune<'_> {
     fn change_ledger(&mut self, change: impl FnOnce(&mut Ledger)) -> Result<()> {
         let mut ledger = Ledger::clone(&self.catalogue.ledger);
         change(&mut ledger);
+        ledger.editions.extend(self.catalogue.editions());
         ensure!(ledger.commit(self.store)?, Replaced);
         self.catalogue.ledger = ledger.into();
         Ok(())
@@ -139,7 +141,10 @@ impl Prune<'_> {
     fn take_open_editions(&mut self) -> Result<bool> {
         let purposes = self.objects.iter().filter_map(|it| garbage::purpose(&it.key));
         let open = BTreeSet::from_iter(purposes).into_iter().filter_map(|(name, edition)| {
-            self.catalogue.all.get(name).filter(|it| it.edition + 1 == edition)
+            self.catalogue
+                .all
+                .get(name)
+                .filter(|it| it.edition + 1 == edition && self.catalogue.chain(name).is_ok())
         });
         for record in Vec::from_iter(open.map(|it| Record::clone(&it.record))) {
             if !self.write_edition(record)? {

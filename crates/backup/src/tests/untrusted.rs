@@ -313,6 +313,73 @@ fn objects_that_land_after_their_backup_was_pruned_revive_nothing() {
     assert_eq!(world.contents(), pruned);
 }
 
+/// Q42.
+#[test]
+fn a_missing_edition_is_named_and_its_place_is_left_free() {
+    for base in [Some("000002-x"), None] {
+        let mut world = World::line([1, 2]);
+        let plan = world.plan(base, 2, &mut Rng::with_seed(1));
+        let plan = Plan { follows: vec!["000002-x".into()], ..plan };
+        assert!(world.begin(&plan));
+        world.finish(&plan, true);
+        prune(&world.store(), &keep("1,1y")).unwrap();
+        let key = world.keys().into_iter().find(|it| it.starts_with("kept/backups")).unwrap();
+        world.take(&key);
+        assert!(world.faults()["000003-x"].0.contains(&key));
+        world.assert_prune_refuses(&world.store(), &key);
+    }
+}
+
+/// Q40.
+#[test]
+fn joined_backups_stay_without_the_ledger_too_unless_one_has_the_others_writes() {
+    use twinvol_history::{GenerationId, WriteNumber};
+    for (generation, kept) in [(1, 1), (2, 3)] {
+        let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+        for (random, count) in [(1, 1), (generation, 2)] {
+            let tip = vec![WriteNumber { generation: GenerationId { depth: 1, random }, count }];
+            let plan = Plan { tip, ..world.plan(Some("000001-x"), 2, &mut rng) };
+            assert!(world.begin(&plan));
+            world.finish(&plan, true);
+        }
+        world.forge("000004-x", &["000002-x", "000003-x"]);
+        world.back_up(Some("000004-x"), 3, &mut rng);
+        for _ in 0..2 {
+            prune(&world.store(), &keep("1")).unwrap();
+            assert_eq!(world.names().len(), kept);
+            world.objects.lock().unwrap().retain(|key, _| !key.contains("ledger"));
+        }
+    }
+}
+
+/// Q42.
+#[test]
+fn a_copy_that_is_given_up_with_all_of_its_data_stays() {
+    let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+    let copy = Plan { kind: Kind::Copy, ..world.plan(None, 1, &mut rng) };
+    let plan =
+        Plan { gives_up: vec![copy.name.clone()], ..world.plan(Some("000001-x"), 2, &mut rng) };
+    for plan in [&copy, &plan] {
+        assert!(world.begin(plan));
+        world.finish(plan, true);
+    }
+    let key = record_key(&copy.name, 0);
+    let record = world.take(&key);
+    [10, 100]
+        .into_iter()
+        .for_each(|today| _ = prune(&world.dated(today, |it| it), &keep("1")).unwrap());
+    world.objects.lock().unwrap().insert(key, record);
+    assert_eq!(world.restore(&copy.name).unwrap(), world.images[&copy.name]);
+}
+
+/// Q44.
+#[test]
+fn backups_that_were_copied_in_any_order_keep_the_first_of_their_day() {
+    let world = World::line([1, 1, 1]);
+    prune(&world.dated(100, |number| 50 - number), &keep("1d")).unwrap();
+    assert_eq!(world.names(), ["000001-x", "000003-x"]);
+}
+
 /// Q44.
 #[test]
 fn a_clock_that_has_fallen_back_costs_none_of_the_last_days() {

@@ -112,7 +112,9 @@ pub(super) fn check(target: &Target) -> Result<()> {
     let catalogue = &survey.catalogue;
     tell_of_unfinished(catalogue);
     for name in &survey.doubtful {
-        eprintln!("{name} was given up, and has no record, though all of its data may be there.");
+        eprintln!(
+            "{name} was given up, and has no record, though all of its data may be there. Put that back if it was whole."
+        );
     }
     if let Some(key) = survey.strays().next() {
         let count = survey.strays().count();
@@ -147,6 +149,17 @@ pub(super) fn check(target: &Target) -> Result<()> {
     Ok(())
 }
 
+/// An earlier build's prune may have made `kept` as root.
+fn advise(error: anyhow::Error) -> anyhow::Error {
+    let kind = error.root_cause().downcast_ref::<std::io::Error>().map(|it| it.kind());
+    if kind != Some(std::io::ErrorKind::PermissionDenied) {
+        return error;
+    }
+    anyhow::anyhow!(
+        "{error:#}; the owner of the target's `sent` must be able to write its `kept` too"
+    )
+}
+
 pub(super) fn prune(args: args::Prune) -> Result<()> {
     // Or the depot could not read what root has merged.
     if let Target::Folder(path) = &args.place.target {
@@ -161,7 +174,8 @@ pub(super) fn prune(args: args::Prune) -> Result<()> {
         }
         return Ok(());
     }
-    let prune::Pruned { removed, kept, deleted_bytes } = prune::prune(&store, &wish)?;
+    let prune::Pruned { removed, kept, deleted_bytes } =
+        prune::prune(&store, &wish).map_err(advise)?;
     for name in &removed {
         say!("{name}  removed");
     }
