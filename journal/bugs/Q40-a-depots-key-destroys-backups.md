@@ -26,4 +26,4 @@ It remembers the last of each side, and each backup's digest. A backup stays for
 
 ## Test
 
-The six marked Q40 in `crates/backup/src/tests/untrusted.rs`.
+Those marked Q40 in `crates/backup/src/tests/untrusted.rs`.

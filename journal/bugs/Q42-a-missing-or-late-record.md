@@ -19,7 +19,8 @@ A plan that is given up keeps its data for three days if its layer is there, sin
 ## Cost
 
 The ledger grows by a name for each removed backup, and each depot reads it when it changes.
+**Still open:** if no prune has seen a record and no other names it, `check` reports its loss as an unfinished backup, and exits 0.
 
 ## Test
 
-The three marked Q42 in `crates/backup/src/tests/untrusted.rs`.
+Those marked Q42 in `crates/backup/src/tests/untrusted.rs`.

@@ -21,4 +21,4 @@ A new pair needs `--adopt` at a prefix where a burnt one has left an unfinished 
 
 ## Test
 
-The four marked Q48 in `testing/incidents/offsite/sending.rs`.
+Those marked Q48 in `testing/incidents/offsite/sending.rs`.

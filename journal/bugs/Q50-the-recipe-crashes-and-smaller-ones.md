@@ -17,7 +17,7 @@ The recipe uses a loop. `check` tells a volume from its files, and a prune goes 
 
 ## Cost
 
-None.
+None. The recipe took 50 minutes for a year of 35,040 layers, nearly all empty, on a busy machine.
 
 ## Test
 

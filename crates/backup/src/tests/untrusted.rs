@@ -515,6 +515,15 @@ fn a_prune_needs_room_for_one_full_backup_and_leaves_nothing_if_it_has_less() {
     }
 }
 
+/// Q42, which is open for such a record: a sender that is killed before its record leaves the same.
+#[test]
+#[should_panic(expected = "check passes")]
+fn a_missing_record_that_nothing_names_and_no_prune_has_seen_fails_a_check() {
+    let world = World::line([1, 2]);
+    world.take(&record_key("000002-x", 0));
+    assert!(!world.faults().is_empty(), "check passes");
+}
+
 /// Q49, which is open for such a store: the lock and the ledger come before any deletion.
 #[test]
 #[should_panic(expected = "the store is full")]
