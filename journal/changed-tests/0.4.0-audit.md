@@ -1,6 +1,6 @@
 # Tests that changed with the audit's fixes
 
-Not yet checked independently. See [Q4](../bugs/Q4-a-sale-in-flight-is-released-in-bulk.md) and [Q62](../bugs/Q62-an-appended-entry-closes-a-case.md).
+[Checked by somebody who did not write it](0.4.0-third-check.md). See [Q4](../bugs/Q4-a-sale-in-flight-is-released-in-bulk.md) and [Q62](../bugs/Q62-an-appended-entry-closes-a-case.md).
 
 | Test | Change | Why |
 |---|---|---|

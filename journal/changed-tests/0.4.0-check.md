@@ -52,7 +52,7 @@ These unit tests changed without a record, and rightly: `a_refusal_counts_only_i
 
 Another reviewer read the first one's own changes (4b373e24, ad0c8f6f, 6c424500, 5ab2ab05, b2ea1b1a), and every later change to a test, an oracle or a promise, up to e8fd3ad2.
 They were read, and not run, but for the store's unit tests. No seed has changed, and nothing is tried until it passes.
-That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md), which nobody else has checked.
+That reviewer [moved the store's tests to format 8](0.4.0-store-in-format-8.md), which [somebody else has checked](0.4.0-third-check.md).
 
 ### Weaker
 

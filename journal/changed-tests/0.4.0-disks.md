@@ -1,6 +1,6 @@
 # Tests that changed with the fixes to the memo and the store
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-third-check.md).
 
 | Test | Why | What replaces it |
 |---|---|---|

@@ -23,7 +23,7 @@ The other tests that fill a disk were read. Each either writes until it is refus
 
 ## `a_volume_is_emptied_only_if_the_other_then_fits`
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-third-check.md).
 
 It gave up after 24 MiB had been added, and failed once under load. The volume needs 49.5 MiB with its margin, and the
 node holds 27.3. Files grow in steps of 8 MiB and leave 2% free, so 24 MiB buy only two steps. That is enough only if the
@@ -34,7 +34,7 @@ It still empties at the smallest size that is accepted, and demands that the vol
 
 ## `of_two_programs_that_were_open_before_only_one_writes_after_a_restart`
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-third-check.md).
 
 Both programs had written, and the test demanded that the one with the stale cache went on. Since Q6, `set access=exclusive`
 fences that one at once. Now neither has a stale cache, so both are still holders at the restart, and only one may write.

@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: backups at head office
 
-All are in `crates/backup/src/tests.rs`. These changes are not yet checked independently.
+All are in `crates/backup/src/tests.rs`. These changes were [checked by somebody who did not write them](0.4.0-third-check.md).
 
 | Test | Change | Why |
 |---|---|---|

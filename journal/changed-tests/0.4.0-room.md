@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: the replica's name, the exit status of a salvage, and a half-filled node
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-third-check.md).
 
 | Test | Change | Why |
 |---|---|---|

@@ -15,7 +15,7 @@
 | Installed: `package_update`, which is new | It also ran PostgreSQL's `postinst` by hand, which fails outside `dpkg` | Only `invoke-rc.d`, by which that script starts the unit |
 | `a_seller_is_heard_where_frames_from_no_address_are_dropped` | A machine that has never sent a runner's question cannot be told from a proxy ([U70](../bugs/U70-proxy-arp-keeps-the-service-down.md)) | The same name. The seller asks until it has been heard, and is then as silent as before |
 
-These came with [the count of sales](../two-sellers.md#counting-sales), and are not yet checked independently.
+These came with [the count of sales](../two-sellers.md#counting-sales), and were [checked by somebody who did not write them](0.4.0-third-check.md).
 
 | Test | Why it changed | What replaces it |
 |---|---|---|
