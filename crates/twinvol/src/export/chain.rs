@@ -196,7 +196,7 @@ struct Chain {
     lacks_base: bool,
     /// The newest one is an increment, and its header names the right snapshot.
     is_labelled: bool,
-    /// Nothing shows that a file has been rewritten or exchanged since `export` wrote it.
+    /// The headers and the base's mark show that each file is as `export` wrote it.
     is_as_exported: bool,
 }
 
@@ -225,8 +225,8 @@ fn follow(
         ensure!(older.is_file(), broken);
         let opened = File::open(&older).with_context(|| cannot_read(&older))?;
         let mark = mark::shows(&opened, snapshot);
-        // A base with no mark is compared once, when it is the newest.
-        let is_sound_base = mark.unwrap_or(depth > 0);
+        // Without a mark, nothing would show that a pipe has written another image under the base's name.
+        let is_sound_base = mark == Some(true);
         chain.files.push((older.clone(), format));
         if format == Format::Raw {
             // `qemu-img rebase` may have put an increment over a base from before a growth.
