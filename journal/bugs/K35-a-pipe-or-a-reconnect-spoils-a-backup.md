@@ -1,6 +1,6 @@
 # K35: A pipe can spoil a chain, and a reconnect tears `NAME@now`
 
-Status: fixed; what is left is [a limit that no two nodes can avoid](../../docs/backups.md#every-night)
+Status: fixed; what is left is open as [Q261](Q261-a-tool-keeps-its-first-answers.md) and [Q262](Q262-a-pipe-replaces-a-chains-base.md)
 Found by: a review of the documents.
 
 ## How it showed

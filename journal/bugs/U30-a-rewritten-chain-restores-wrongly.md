@@ -28,4 +28,4 @@ Comparing every chain would read the whole volume each night, against O72. Going
 ## Cost
 
 A rewritten chain is compared at each `--since`, until the next full backup. What lies in compressed clusters, or in a file that is not at hand, still goes by the header.
-A raw base with no mark has nothing that would show a change, so it is compared only while it is the newest file.
+A raw base with no mark has nothing that would show a change, so it was compared only while it was the newest file, until [Q262](Q262-a-pipe-replaces-a-chains-base.md).

@@ -1,0 +1,36 @@
+# Q262: A chain goes on over a base that a pipe has replaced
+
+Status: open in part; fixed for each `--since` that has the base at hand
+Found by: a review of the limits in the guarantees.
+
+## How it showed
+
+`mon.img` came through a pipe, and had two increments. A later image was piped over it. The next `--since` exited 0, over a chain that no longer restores to its snapshot.
+
+## Cause
+
+`export` marks a file that it writes, with an extended attribute that any write outdates. A piped base has no mark. It was compared with the snapshot while it was the newest file, and trusted from then on.
+
+## Fix
+
+A base with no mark is never trusted. Each `--since` compares the whole chain with the snapshot, as it does after QEMU has written to one.
+
+## Cost
+
+Each `--since` reads the whole snapshot and the chain if the base is at hand and was piped, copied or unpacked, or lies on a file system without extended attributes.
+O72's time in proportion to the changes does not hold there. A marked base costs nothing more. No format changes.
+
+## What is left
+
+A base that is compressed or elsewhere, or is replaced after the last `--since`, still restores wrongly: `qemu-img` restores the chain, and checks nothing.
+The manual's nightly comparison finds that, but only while the snapshot is kept.
+
+| Option | Outcome, by reading |
+|---|---|
+| Record the base's hash in each increment | No program at the restore would read it. Where `--since` can hash the base, it can compare it |
+| Refuse `--since` unless the base is at hand | It stops the manual's recipe, and the name can still be used again the next day |
+| Refuse a snapshot's export to a pipe | The same, and `zstd` or `cp` replace a file as well |
+
+## Tests
+
+`no_chain_goes_on_over_a_base_that_a_pipe_has_replaced` failed before. `a_chain_whose_compressed_base_was_replaced_restores_rightly_or_not_at_all` is expected to fail.
