@@ -48,13 +48,5 @@ A removed backup on which several lie is not merged at all, since each of them w
 
 ## Wrong at first
 
-An independent tester found these in the first version. Each has a test in `untrusted.rs` or `testing/incidents/offsite/`, but for the message about `kept`.
-
-- The ledger did not know the editions. A missing one passed `check`, or the next prune wrote the stale record at its key.
-- A new ledger did not work the sides out again, and editions of 829a8b69 were not searched for imports.
-- A copy whose record went missing before any prune saw it lost its data after three days. It now stays until `--drop`. `check` tells of it but still exits 0, since a killed sender leaves the same.
-- After a copy to another store, the order of arrival displaced a period's first backup.
-- A dropped copy's name was picked again, so that it was not sent.
-- Two backups from a cut with one writer counted as sides. They still do if the later tip does not name the other's generations.
-- A rebuilt pair's other node did not believe the note of the restore in a cut.
-- Nothing said that root's old `kept` must be given to the owner of `sent`.
+An independent tester found ten faults in the first version, Q230 to Q239 in [bugs/](bugs/). Two were the old mistake again: a new ledger took the absence of its facts for proof,
+and so did a prune that found an edition missing.

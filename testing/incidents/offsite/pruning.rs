@@ -157,6 +157,11 @@ fn root_prunes_as_the_user_who_sends() {
     fs::set_permissions(pair.scratch(), PermissionsExt::from_mode(0o755)).unwrap();
     backup(&["prune", &url, "--keep", "1"]).ok();
     assert_eq!(tool("find", &[text(&folder.join("kept")), "-user", "root"]), "");
+
+    // Q238. As root's prune left it with an earlier build.
+    tool("chown", &["-R", "root", text(&folder.join("kept"))]);
+    backup(&["prune", &url, "--keep", "1"]).ok();
+    assert_eq!(tool("find", &[text(&folder.join("kept")), "-group", "root"]), "");
 }
 
 /// Q50.

@@ -1,5 +1,7 @@
 //! What a thief, a fault of the store or a late request can do to a prune.
 
+use twinvol_history::{GenerationId, WriteNumber};
+
 use super::*;
 use crate::format::{Record, compress, record_key};
 
@@ -333,7 +335,6 @@ fn a_missing_edition_is_named_and_its_place_is_left_free() {
 /// Q40.
 #[test]
 fn joined_backups_stay_without_the_ledger_too_unless_one_has_the_others_writes() {
-    use twinvol_history::{GenerationId, WriteNumber};
     for (generation, kept) in [(1, 1), (2, 3)] {
         let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
         for (random, count) in [(1, 1), (generation, 2)] {
@@ -515,7 +516,23 @@ fn a_prune_needs_room_for_one_full_backup_and_leaves_nothing_if_it_has_less() {
     }
 }
 
-/// Q42, which is open for such a record: a sender that is killed before its record leaves the same.
+/// Q231.
+#[test]
+fn a_backup_stays_if_an_earlier_builds_edition_follows_it_across_an_import() {
+    let world = World::line([1, 2, 3]);
+    let log = world.store().save("sent/data/000002-x", br#"{"event":"import"}"#).unwrap();
+    for (name, edition) in [("000001-x", 0), ("000002-x", 1)] {
+        let mut record = Record::clone(world.catalogue().get(name).unwrap());
+        let generation = GenerationId { depth: edition, random: 1 };
+        (record.plan.tip, record.plan.lineage) = (vec![WriteNumber { generation, count: 1 }], None);
+        record.files[0].pieces = vec![log.clone()];
+        world.put(&record_key(name, edition), &serde_json::to_vec(&record).unwrap());
+    }
+    prune(&world.store(), &keep("1")).unwrap();
+    assert_eq!(world.names(), ["000001-x", "000003-x"]);
+}
+
+/// Q234, which is open: a sender that is killed before its record leaves the same.
 #[test]
 #[should_panic(expected = "check passes")]
 fn a_missing_record_that_nothing_names_and_no_prune_has_seen_fails_a_check() {

@@ -1,8 +1,11 @@
 //! `twinvol backup list`, `check` and `prune`, which need no node.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
+use rustix::process::{Gid, geteuid, umask};
 use serde::Serialize;
 use twinvol_backup::catalogue::Catalogue;
 use twinvol_backup::format::{Kind, Record};
@@ -149,7 +152,20 @@ pub(super) fn check(target: &Target) -> Result<()> {
     Ok(())
 }
 
-/// An earlier build's prune may have made `kept` as root.
+/// Or the depot could not read what root has written.
+fn write_for_the_depot(target: &Path) -> Result<()> {
+    let [sent, kept] = [SENT, "kept"].map(|it| target.join(it).symlink_metadata().ok());
+    match sent.zip(kept.filter(|it| it.uid() == 0 && geteuid().is_root())) {
+        // Only root can write the `kept` that it made with an earlier build, so it takes only the group.
+        Some((sent, _)) => {
+            rustix::thread::set_thread_gid(Gid::from_raw(sent.gid()))?;
+            umask(0o022.into());
+        }
+        None => owner::take(&target.join(SENT))?,
+    }
+    owner::take(target)
+}
+
 fn advise(error: anyhow::Error) -> anyhow::Error {
     let kind = error.root_cause().downcast_ref::<std::io::Error>().map(|it| it.kind());
     if kind != Some(std::io::ErrorKind::PermissionDenied) {
@@ -161,10 +177,8 @@ fn advise(error: anyhow::Error) -> anyhow::Error {
 }
 
 pub(super) fn prune(args: args::Prune) -> Result<()> {
-    // Or the depot could not read what root has merged.
     if let Target::Folder(path) = &args.place.target {
-        owner::take(&path.join(SENT))?;
-        owner::take(path)?;
+        write_for_the_depot(path)?;
     }
     let store = open(&args.place.target)?;
     let wish = prune::Wish { keep: args.keep, drop: args.drop, breaks_lock: args.unlock };
