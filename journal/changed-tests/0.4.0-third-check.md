@@ -4,7 +4,7 @@ Each change to an existing test, oracle or planted bug was checked by somebody w
 
 ## Looser
 
-None of these was mended with this check. The first three mends were tried, and the prune's test and the simulator's 104 tests of the service pass with them.
+The first three have since been mended as the table says. U604's allowance now needs an earlier promotion. The last three are not mended.
 
 | Change | What it lets pass | Mend |
 |---|---|---|

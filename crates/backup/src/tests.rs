@@ -289,6 +289,7 @@ fn a_prune_that_is_killed_at_any_request_spoils_nothing_and_the_next_finishes_it
         assert_eq!(world.catalogue().choose(None).unwrap().plan.name, "000006-x");
         prune(&world.store(), &keep("2d")).unwrap();
         assert_eq!(world.contents(), unharmed.contents(), "at {last}");
+        world.assert_whole();
         if has_ended {
             return;
         }

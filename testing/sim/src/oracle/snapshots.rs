@@ -159,7 +159,9 @@ impl Oracle {
                 let mut version = volume.expect("it was asked for");
                 version.or(&self.served(side));
                 // A promotion can put another volume between those two.
-                version.or(&self.snapshots.taken[&id].served);
+                if self.bases.has_promoted {
+                    version.or(&self.snapshots.taken[&id].served);
+                }
                 let taken = self.snapshots.taken.get_mut(&id).expect("it was just seen");
                 taken.version = version;
                 let (cells, has_same_peer) = (taken.cells.clone(), self.replaced_at < taken.made);
