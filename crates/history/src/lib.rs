@@ -10,7 +10,7 @@
 
 mod tip;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -105,8 +105,20 @@ impl Generation {
     /// It stands for an import, a merge, a promoted snapshot or partial copy, or writes that were numbered
     /// anew. Earlier releases did not mark a merge or a promotion, but gave it no parents.
     fn is_stand_in(&self) -> bool {
-        let is_mirrored = self.node.is_none() && self.writer.is_some();
-        (self.parents.is_empty() && self.id.depth > 0 && !is_mirrored) || self.id.is_marked()
+        (self.parents.is_empty() && self.id.depth > 0 && !self.is_mirrored()) || self.id.is_marked()
+    }
+
+    fn is_mirrored(&self) -> bool {
+        self.node.is_none() && self.writer.is_some()
+    }
+
+    /// A node that is behind writes through its peer, and keeps each such write as whole blocks. Those may have
+    /// parts of the peer's earlier `lone` writes, which the parents do not name.
+    fn may_carry(&self, lone: &Generation) -> bool {
+        self.is_mirrored()
+            && lone.node.is_some()
+            && lone.node != self.writer
+            && lone.id.depth < self.id.depth
     }
 
     pub fn is_sound(&self) -> bool {
@@ -279,8 +291,9 @@ impl History {
         )
     }
 
-    /// [`Self::common`], unless the two may share further writes: through a stand-in that only one of them has, or
-    /// behind a forgotten generation. `is_last_shared` may rule the latter out by other evidence.
+    /// [`Self::common`], unless the two may share further writes: through a stand-in that only one of them has, in
+    /// the blocks of a write through the peer, or behind a forgotten generation. `is_last_shared` may rule the last
+    /// out by other evidence.
     pub fn exactly_common(
         &self,
         [a, b]: [&Tip; 2],
@@ -288,18 +301,20 @@ impl History {
     ) -> Option<Tip> {
         let own =
             [(a, b), (b, a)].map(|(ours, theirs)| BTreeMap::from_iter(self.beyond(ours, theirs)));
-        // 0.3.0 does not mark what it numbers anew. Both sides then begin with one node's lone writes.
         let [ours, theirs] = own.each_ref().map(|own| {
             let is_own = |it: WriteNumber| {
                 own.get(&it.generation).is_some_and(|own| it.count >= *own.start())
             };
             let known = own.keys().filter_map(|&id| self.get(id));
-            let first = known.filter(|it| !it.parents.write_numbers().any(is_own));
-            BTreeSet::from_iter(first.filter_map(|it| it.node.as_ref()))
+            Vec::from_iter(known.filter(|it| !it.parents.write_numbers().any(is_own)))
         });
+        // 0.3.0 does not mark what it numbers anew. Both sides then begin with one node's lone writes.
+        let may_overlap = |a: &Generation, b: &Generation| {
+            (a.node.is_some() && a.node == b.node) || a.may_carry(b) || b.may_carry(a)
+        };
         let mut own = own.iter().flat_map(BTreeMap::keys).map(|&id| self.get(id));
         let common = self.common(a, b);
-        let is_exact = ours.is_disjoint(&theirs)
+        let is_exact = !ours.iter().any(|a| theirs.iter().any(|b| may_overlap(a, b)))
             && !own.clone().flatten().any(Generation::is_stand_in)
             && (own.all(|it| it.is_some()) || is_last_shared(&common));
         is_exact.then_some(common)
@@ -358,6 +373,8 @@ impl History {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     type Writes = BTreeSet<(u64, u64)>;

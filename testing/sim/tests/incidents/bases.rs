@@ -310,3 +310,22 @@ fn a_backup_that_the_history_has_forgotten_has_no_base_on_either_node() {
     pair.write(B, 7);
     assert_no_base_before_or_after_resolve(pair, A);
 }
+
+/// U601. The write brings along the rest of the source's block 1, which the volume from before the cut lacks.
+#[test]
+fn sides_have_no_base_if_one_has_lost_a_write_that_the_other_made_through_it() {
+    for (source, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = paused_resync(3, source);
+        pair.run_for(millis(1500));
+        let (backup, cell) = (pair.back_up(source), pair.layout().block(1).start);
+        let through = pair.start_write(source.peer(), cell..cell + 1);
+        pair.wait_for(through).unwrap();
+        pair.run_for(millis(1500));
+        pair.separate();
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        pair.start(source);
+        pair.limit_resync(None);
+        assert_no_base_before_or_after_resolve(pair, winner);
+    }
+}
