@@ -24,3 +24,5 @@ A resync that compares by hash cannot know its size beforehand. It still takes r
 ## Test
 
 `a_resync_that_cannot_fit_costs_no_snapshot`, `a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too`.
+
+The expected failure `a_resync_that_outgrows_the_room_costs_no_snapshot` shows the snapshots that go before the need outgrows the room.

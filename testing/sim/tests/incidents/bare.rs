@@ -33,6 +33,15 @@ impl MemoryDisk {
         }
     }
 
+    /// Flips a bit wherever the disk has these bytes.
+    pub(crate) fn damage_each(&mut self, bytes: &[u8]) {
+        for file in &mut self.0 {
+            while let Some(at) = file.windows(bytes.len()).position(|it| it == bytes) {
+                file[at] ^= 1;
+            }
+        }
+    }
+
     fn range(&mut self, file: File, offset: u64, bytes: usize) -> &mut [u8] {
         let (file, start) = (&mut self.0[file as usize], usize::try_from(offset).unwrap());
         file.resize(file.len().max(start + bytes), 0);

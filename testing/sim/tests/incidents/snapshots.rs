@@ -279,6 +279,29 @@ fn a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too() {
     assert_eq!(names(&pair, A), ["mon", "tue"]);
 }
 
+/// Q7's rest. The snapshot makes room for what the resync lacks at first, and the peer then sells on.
+#[test]
+#[should_panic(expected = "the snapshot went in vain")]
+fn a_resync_that_outgrows_the_room_costs_no_snapshot() {
+    let mut pair =
+        filled_with(Setup { reserve_blocks: Some(0), ..Setup::new(6, Layout::dense(1400)) });
+    take(&mut pair, A, "mon");
+    write_all(&mut pair, A, 0..400);
+    pair.run_for(millis(10_000));
+    pair.split_writing(A, &Vec::from_iter(400..700), &[]);
+    pair.limit_disk(B, Some(0));
+    pair.limit_resync(Some(64 << 10));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_until(millis(20_000), |world| world.snapshots(B).is_empty());
+    pair.split_writing(A, &Vec::from_iter(700..1400), &[]);
+    pair.limit_resync(None);
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    assert_ne!(pair.status(B).state, State::Connected, "the resync was not to fit");
+    assert_eq!(names(&pair, B), ["mon"], "the snapshot went in vain");
+}
+
 /// Q207.
 #[test]
 fn a_snapshot_is_read_without_an_error_as_its_nodes_disk_fails_and_is_replaced() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Command, RequestError, State};
+use twinvol_mirror::{Access, Command, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
@@ -559,4 +559,34 @@ fn a_restart_does_not_hide_that_an_earlier_clients_write_is_taken_back() {
         let is_safe = is_fenced || pair.read(A, 1) != old;
         assert!(is_safe, "it has been taken back under an unfenced holder");
     }
+}
+
+/// A program writes and goes away, another overwrites that, and the volume is set exclusive.
+fn assert_fenced_once_set_exclusive(before: Access) {
+    let mut setup = Setup { programs: [0, 1, 2], has_rivals: true, ..exclusive(1) };
+    setup.config.access = before;
+    let mut pair = Pair::level_with(setup);
+    pair.write(A, 1);
+    pair.close_connection(A);
+    pair.use_client(A, 1);
+    pair.write(A, 1);
+    pair.leave(A);
+    pair.run_for(millis(1500));
+    pair.set_access(Access::Exclusive);
+    pair.heal_until(State::Connected);
+    pair.use_client(A, 0);
+    assert_eq!(pair.try_write(A, 1), Err(RequestError::Fenced), "its stale cache is let in");
+}
+
+/// Q6.
+#[test]
+fn a_program_that_was_away_from_an_auto_volume_is_fenced_once_that_is_set_exclusive() {
+    assert_fenced_once_set_exclusive(Access::Auto);
+}
+
+/// Q6's rest. A `shared` volume remembers no client.
+#[test]
+#[should_panic(expected = "its stale cache is let in")]
+fn a_program_that_was_away_from_a_shared_volume_is_fenced_once_that_is_set_exclusive() {
+    assert_fenced_once_set_exclusive(Access::Shared);
 }
