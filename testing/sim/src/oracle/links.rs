@@ -451,7 +451,9 @@ impl Oracle {
             let mut kept = Pieces::default();
             let copies = theirs.copies.iter().filter_map(|id| self.copies.get(id));
             copies.for_each(|copy| kept.add(&copy.version.has));
-            let kept = kept.without(&theirs.volume.may_have);
+            // After a forced promotion the oracle lets that volume have anything.
+            let Version { has, may_have, .. } = &theirs.volume;
+            let kept = kept.without(if self.bases.has_promoted { has } else { may_have });
             self.nodes[side].disk.volume.has.remove(&kept);
         }
     }
