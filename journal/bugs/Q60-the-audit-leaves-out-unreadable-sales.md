@@ -1,6 +1,6 @@
 # Q60: The audit leaves out sales that no disk can read
 
-Status: fixed, but for two cases
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -26,7 +26,4 @@ One more note in the store, which earlier releases ignore. A hole on a lone node
 
 ## Found by the test of this fix
 
-Writes on a dead disk had no case until somebody accepted their loss. `WRITES_OUT_OF_REACH` now keeps one open. That has no test yet. Two are still open, also without tests:
-
-- A hole in a copy of writes in flight is not on record, since `note_lost` takes only ordinary copies. It gets no alarm and no entry.
-- A lone sale that goes bad in a cut, and is written over before the link returns, gets no entry. If the link returns first, only its own node may log it.
+[Q240](Q240-the-audit-is-clean-while-sales-are-on-a-dead-disk.md), [Q241](Q241-a-hole-in-a-copy-in-flight-is-not-on-record.md) and [Q242](Q242-a-lone-sale-that-goes-bad-leaves-no-entry.md).

@@ -347,8 +347,14 @@ fn a_copy_with_an_unreadable_sale_is_a_case_although_it_was_settled() {
 fn the_archive_remembers_an_open_case_that_no_log_has() {
     let office = Office::new();
     let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
-    york.b.stop();
     let mut record = Record::written(&york.a, 0..10);
+    // After a meeting, `a` knows that `b` has the block. So it has no reason to log the hole.
+    york.b.stop();
+    york.a.wait_for("separated");
+    york.b.start();
+    york.wait_for("connected");
+    york.b.stop();
+    york.a.wait_for("separated");
     rot(&york.a, &record, 5);
     assert!(york.a.client().read(5 * 4096, 4096).is_err());
     assert!(open(&office.audit(&["--all"])).contains(&"york unreadable open".into()));
@@ -356,6 +362,74 @@ fn the_archive_remembers_an_open_case_that_no_log_has() {
     york.b.start();
     york.wait_for("connected");
     assert_eq!(cases(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+    assert!(york.nodes().iter().all(|node| entries(node, "lost").is_empty()));
+}
+
+/// Q240.
+#[test]
+fn sales_on_a_dead_disk_are_an_open_case_until_the_disk_is_back() {
+    let office = Office::new();
+    let york = Servers::start(depot().config("peer_search = '0s'"));
+    york.nodes().iter().for_each(|node| node.stop());
+    office.fleet.enlist_stopped("york", &york);
+    york.separate();
+    let sales = Record::written(&york.a, 0..10);
+    york.fail_disk(Side::A);
+    york.link().heal();
+    assert_critical(&york.b, "WRITES_OUT_OF_REACH");
+    assert_eq!(open(&office.audit_beside(&york.b)), ["york possible_loss open"]);
+
+    york.a.stop();
+    york.mend_disk(Side::A);
+    york.a.start();
+    york.assert_level(&sales);
+    assert_healthy(&york);
+    assert_eq!(open(&office.audit_beside(&york.b)), [""; 0]);
+}
+
+/// Q241.
+#[test]
+fn an_unreadable_block_of_a_copy_in_flight_is_an_alarm_and_outlasts_the_release() {
+    let office = Office::new();
+    let config = "patience = '0s'\nlink_timeout = '3s'\nscrub_per_second = '0'";
+    let york = office.enlist_as("york", depot().cuttable().config(config));
+    let sale = crash_in_mid_write(&york, &mut Record::written(&york.a, 0..100), 7).landed();
+    for node in york.nodes() {
+        wait_until("it has the copy", || node.copies().iter().any(|it| it["complete"] == true));
+        wait_for_rest(node);
+        rot(node, &sale, 7);
+    }
+    let [copy] = &york.a.copies()[..] else { panic!("there is one copy") };
+    assert!(copy["in_flight"] == true && copy["may_hold_sales"] == true, "{copy}");
+    assert!(open_copy(&york.a, copy).read(7 * 4096, 4096).is_err());
+    for node in york.nodes() {
+        assert_critical(node, "BLOCKS_LOST");
+        assert_eq!(node.copies()[0]["unreadable_blocks"], 1);
+    }
+    wait_for_both_logs(&york, "lost");
+
+    sudo(&york.b, "bob", "release", &[copy_id(copy)]);
+    wait_for_both_logs(&york, "release");
+    wait_until("the copy is gone", || york.nodes().iter().all(|node| node.copies().is_empty()));
+    assert_eq!(open(&office.audit_beside(&york.a)), ["york unreadable unexplained"]);
+}
+
+/// Q242.
+#[test]
+fn a_lone_sale_that_goes_bad_is_logged_although_it_is_written_over_in_the_cut() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.b.stop();
+    let mut record = Record::written(&york.a, 0..10);
+    rot(&york.a, &record, 5);
+    for _ in 0..2 {
+        assert!(york.a.client().read(5 * 4096, 4096).is_err());
+    }
+    record.write(&york.a, [5]);
+    york.b.start();
+    york.assert_level(&record);
+    assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+    assert_eq!(entries(&york.a, "lost").len(), 1);
 }
 
 /// Q63.

@@ -29,6 +29,12 @@ impl Fleet {
     /// Starts a pair with the admin API, and adds it to the inventory.
     pub(crate) fn enlist(&self, name: &str, builder: Builder) -> Pair {
         let pair = builder.config("peer_search = '0s'").init();
+        self.enlist_stopped(name, &pair);
+        pair
+    }
+
+    /// The same for a pair that exists already, and is stopped.
+    pub(crate) fn enlist_stopped(&self, name: &str, pair: &Pair) {
         for node in pair.nodes() {
             let dir = text(&node.settings.dir);
             // The nodes of a pair that can be cut reach each other only by their link.
@@ -41,7 +47,6 @@ impl Fleet {
         }
         pair.start();
         pair.wait_for("connected");
-        pair
     }
 
     pub(crate) fn file(&self, name: &str) -> PathBuf {

@@ -2,7 +2,7 @@
 //!
 //! Holes are read again and again. A note counts those that the log has, and only more than that are news.
 
-use twinvol_store::{BlockSet, Set};
+use twinvol_store::{Block, BlockSet, Set};
 
 use super::notes::{self, LOGGED_HOLES};
 use super::state::Versions;
@@ -47,6 +47,16 @@ impl Versions {
             let all = BlockSet::from_iter(self.holes_with_sales().flat_map(BlockSet::iter));
             self.audit(Act::Lost { blocks: all.len() });
             self.note_holes_as_logged();
+        }
+    }
+
+    /// The peer cannot have a write that it has yet to hear of. So a hole there is news at once: it may be
+    /// written over before the peer can be asked.
+    pub(crate) fn audit_unsent_holes(&mut self, read: &[Block], is_retry: bool) {
+        let sets = [Set::Lost(self.volume()), Set::Unsent].map(|it| self.set(it));
+        let mut damaged = read.iter().filter(|block| block.data.is_none());
+        if damaged.any(|block| sets.iter().all(|set| set.contains(block.number))) {
+            self.audit_holes(is_retry);
         }
     }
 
