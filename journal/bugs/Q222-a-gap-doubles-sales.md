@@ -13,7 +13,7 @@ The fix of [Q23](Q23-moved-rows-are-deleted.md) held back every delete at any ga
 
 ## Fix
 
-- An unlogged table holds back the deletes of a table whose columns it has. Rows that are listed without SQL hold back a delete if they have at least half of its values, also as words in a text. Other gaps still hold back all.
+- An unlogged table holds back the deletes of a table whose columns it has (all deletes, since [Q274](Q274-an-unlogged-outbox.md)). Rows that are listed without SQL hold back a delete if they have at least half of its values, also as words in a text. Other gaps still hold back all.
 - A new row waits with the rows that a gap keeps in its table, if it has a parent of theirs or half their values.
 - A new row waits with any held delete that has the same contents, in its own table or another.
 
@@ -22,7 +22,7 @@ beside the old row, whose delete is listed as a conflict. An update that belongs
 
 ## Test
 
-`a_gap_does_not_double_a_sale_that_was_amended`, `an_unlogged_table_holds_back_only_the_rows_that_it_could_take`, `a_row_that_stays_in_its_table_does_not_arrive_in_another`
+`a_gap_does_not_double_a_sale_that_was_amended`, `an_unlogged_table_holds_back_every_delete_and_the_rows_that_stand_for_them`, `a_row_that_stays_in_its_table_does_not_arrive_in_another`
 
 ## Cost
 

@@ -9,6 +9,7 @@ use anyhow::Result;
 
 use crate::change::{Changes, Conflict, Rows};
 use crate::plan::{Compared, Plan};
+use crate::reuse::Suspects;
 use crate::value::{Row, Value, loosely};
 
 fn hash(what: impl Hash) -> u64 {
@@ -21,7 +22,11 @@ fn hash(what: impl Hash) -> u64 {
 fn words(value: &Value) -> Vec<u64> {
     let text = loosely(value);
     let words = text.split(|it| it.is_ascii() && !it.is_ascii_alphanumeric());
-    words.filter(|it| !it.is_empty()).map(hash).collect()
+    // JSON has a `T` between a date and its time.
+    words
+        .flat_map(|it| it.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()))
+        .map(hash)
+        .collect()
 }
 
 /// At least half of them hold, and there is one.
@@ -62,21 +67,32 @@ impl Staying {
 }
 
 /// Whether the SQL would remove a row, or may put another in its place.
-fn is_removal(compared: &Compared<'_>, rows: &Rows) -> bool {
-    rows.after.is_none() || (rows.before.is_some() && compared.may_be_remade)
+fn is_removal(compared: &Compared<'_>, suspects: &Suspects, rows: &Rows) -> bool {
+    rows.after.is_none()
+        || suspects.may_overwrite(rows)
+        || (rows.before.is_some() && compared.may_be_remade)
 }
 
-pub(crate) fn has_removals(plan: &Plan<'_>, changes: &Changes) -> Result<bool> {
+pub(crate) fn has_removals(
+    plan: &Plan<'_>,
+    suspects: &Suspects,
+    changes: &Changes,
+) -> Result<bool> {
     let mut has_any = false;
     changes.for_each(|_, rows, conflict| {
-        has_any |= conflict.is_none() && is_removal(&plan.tables[rows.table], rows);
+        has_any |= conflict.is_none() && is_removal(&plan.tables[rows.table], suspects, rows);
         Ok(())
     })?;
     Ok(has_any)
 }
 
 /// `has_new_file` says that the loser has made a database, which may have any of its rows.
-pub(crate) fn hold_back(plan: &Plan<'_>, changes: &mut Changes, has_new_file: bool) -> Result<()> {
+pub(crate) fn hold_back(
+    plan: &Plan<'_>,
+    suspects: &Suspects,
+    changes: &mut Changes,
+    has_new_file: bool,
+) -> Result<()> {
     let mut in_gaps = HashSet::new();
     changes.for_each(|_, rows, _| {
         let obstacle = plan.tables[rows.table].obstacle_to(rows);
@@ -92,15 +108,19 @@ pub(crate) fn hold_back(plan: &Plan<'_>, changes: &mut Changes, has_new_file: bo
     let (mut held, mut staying) = (Vec::new(), Staying::default());
     changes.for_each(|number, rows, conflict| {
         let compared = &plan.tables[rows.table];
-        let removed =
-            rows.before.as_ref().filter(|_| conflict.is_none() && is_removal(compared, rows));
+        let removed = rows
+            .before
+            .as_ref()
+            .filter(|_| conflict.is_none() && is_removal(compared, suspects, rows));
         let Some(row) = removed else { return Ok(()) };
         if compared.may_be_remade {
             // The old rows were put aside as a whole, so the new ones do not stand for them.
             held.push(number);
         } else if has_new_file || compared.may_be_hidden || is_in_a_gap(row) {
             held.push(number);
-            staying.add(rows.table, compared, row);
+            if rows.after.is_none() {
+                staying.add(rows.table, compared, row);
+            }
         }
         Ok(())
     })?;

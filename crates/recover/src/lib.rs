@@ -133,9 +133,9 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     let (mut changes, facts) = compare::compare(&plan, rows, &mut marks, scratch, progress)?;
     progress.begin("Following foreign keys", None);
     let mut gaps = Vec::new();
-    if hidden::has_removals(&plan, &changes)? {
+    if hidden::has_removals(&plan, &facts.suspects, &changes)? {
         let new_file = whereabouts::new_database(database, &versions)?;
-        hidden::hold_back(&plan, &mut changes, new_file.is_some())?;
+        hidden::hold_back(&plan, &facts.suspects, &mut changes, new_file.is_some())?;
         gaps.extend(new_file.map(|file| {
             format!(
                 "The loser made the database {file}, and may have moved rows there. Its deletes are listed, without SQL."

@@ -7,18 +7,24 @@ use crate::change::Rows;
 use crate::plan::Plan;
 use crate::value::{self, Row};
 
-/// Where a table has the contents of one table's rows: all their columns but for the key.
+/// Where a table has the contents of one table's rows: all or most of their columns but for the key.
 struct Contents {
     of_table: usize,
+    of_columns: Vec<usize>,
     columns: Vec<usize>,
 }
 
 impl Contents {
+    fn own(of_table: usize, columns: Vec<usize>) -> Contents {
+        Contents { of_table, of_columns: columns.clone(), columns }
+    }
+
     fn hash(&self, row: &Row) -> String {
         let mut hash = blake3::Hasher::new();
         hash.update(&self.of_table.to_le_bytes());
-        for value in self.columns.iter().map(|&at| value::loosely(&row[at])) {
-            hash.update(&value.len().to_le_bytes()).update(&value);
+        for (of_column, &at) in self.of_columns.iter().zip(&self.columns) {
+            let value = value::loosely(&row[at]);
+            hash.update(&of_column.to_le_bytes()).update(&value.len().to_le_bytes()).update(&value);
         }
         hash.finalize().to_hex()[..32].to_owned()
     }
@@ -26,13 +32,11 @@ impl Contents {
 
 #[derive(Default)]
 pub(crate) struct Moves {
-    /// Only if another table could take its rows.
-    own: Option<Contents>,
+    /// What the other tables could take of its rows.
+    own: Vec<Contents>,
     others: Vec<Contents>,
     /// Only if its rows have more than a key.
-    within: Option<Contents>,
-    /// An update may be a delete and an insert.
-    reuses_keys: bool,
+    within: Vec<Contents>,
 }
 
 impl Moves {
@@ -44,34 +48,47 @@ impl Moves {
             let count = source.table.columns.len();
             let is_content = |at: &usize| !source.key.contains(at) || source.key.len() == count;
             let own = Vec::from_iter((0..count).filter(is_content));
-            let names = Vec::from_iter(own.iter().map(|&at| source.table.columns[at].name.clone()));
-            all[of_table].reuses_keys = source.table.reuses_keys;
-            all[of_table].within =
-                (own.len() < count).then(|| Contents { of_table, columns: own.clone() });
+            if own.len() < count && source.key.len() > 1 && own.len() > 2 {
+                // A part of such a key may be a seat or a day, and whatever changes that may also note when.
+                let without = |at| Vec::from_iter(own.iter().copied().filter(|it| it != at));
+                all[of_table].within =
+                    own.iter().map(|at| Contents::own(of_table, without(at))).collect();
+            } else if own.len() < count {
+                all[of_table].within.push(Contents::own(of_table, own.clone()));
+            }
             for (number, other) in tables().filter(|it| it.0 != of_table) {
-                if let Some(columns) = other.table.positions(&names) {
-                    all[number].others.push(Contents { of_table, columns });
-                    all[of_table].own = Some(Contents { of_table, columns: own.clone() });
+                let place =
+                    |&at: &usize| Some((at, other.table.column(&source.table.columns[at].name)?));
+                let (of_columns, columns): (Vec<_>, Vec<_>) = own.iter().filter_map(place).unzip();
+                if columns.len() < own.len() && columns.len() < own.len().div_ceil(2).max(2) {
+                    continue;
                 }
+                if all[of_table].own.iter().all(|it| it.columns != of_columns) {
+                    all[of_table].own.push(Contents::own(of_table, of_columns.clone()));
+                }
+                all[number].others.push(Contents { of_table, of_columns, columns });
             }
         }
         all
     }
 
-    /// The contents that this change removes from its table.
-    pub(crate) fn departure(&self, rows: &Rows) -> Option<String> {
-        let own = self.own.as_ref().filter(|_| rows.after.is_none() || self.reuses_keys)?;
-        Some(own.hash(rows.before.as_ref()?))
+    pub(crate) fn has_a_goal(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    /// The contents that leave the table if this row is deleted or overwritten.
+    pub(crate) fn departures(&self, rows: &Rows) -> impl Iterator<Item = String> {
+        rows.before.iter().flat_map(|row| self.own.iter().map(|it| it.hash(row)))
     }
 
     /// The contents of a deleted or an inserted row, which may only have changed its key.
-    pub(crate) fn within(&self, rows: &Rows) -> Option<String> {
-        let (row, is_as_on_winner) = match (&rows.before, &rows.after) {
-            (Some(row), None) => (row, rows.winner.is_none()),
-            (None, Some(row)) => (row, rows.winner == rows.after),
-            _ => return None,
+    pub(crate) fn within(&self, rows: &Rows) -> impl Iterator<Item = String> {
+        let row = match (&rows.before, &rows.after) {
+            (Some(row), None) if rows.winner.is_some() => Some(row),
+            (None, Some(row)) if rows.winner != rows.after => Some(row),
+            _ => None,
         };
-        Some(self.within.as_ref().filter(|_| !is_as_on_winner)?.hash(row))
+        row.into_iter().flat_map(|row| self.within.iter().map(|it| it.hash(row)))
     }
 
     /// The other tables' contents that it may bring.

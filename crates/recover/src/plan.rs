@@ -165,7 +165,6 @@ impl<'a> Plan<'a> {
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
             let mut indexes = winner.indexes.iter().filter(|it| it.upkeep != Upkeep::Rebuild);
             let is_indexed = indexes.any(|it| it.may_be_made_from(table));
-            let may_be_hidden = loser.unlogged.iter().any(|it| could_hold_it(&it));
             let has_fresh_keys = loser.last_rowid(table).is_some();
             tables.push(Compared {
                 table,
@@ -173,7 +172,7 @@ impl<'a> Plan<'a> {
                 obstacle,
                 is_indexed,
                 may_be_remade,
-                may_be_hidden,
+                may_be_hidden: !loser.unlogged.is_empty(),
                 has_fresh_keys,
             });
         }

@@ -5,15 +5,19 @@
 //! An updated row is a *suspect* unless that side shows that it was never gone:
 //!
 //! - it has kept a higher row of that table unchanged, or
-//! - it has updated many such rows, and this one has kept what tells them apart, as when all prices rise, or
+//! - it has updated many such rows, and this one has kept what tells them apart, and all that any other has kept, as when all prices rise, or
 //! - it has kept rows that refer to it, more than a new sale could repeat by chance.
+//!
+//! Only the first is proof. So the others do not let the loser overwrite a row that it may have moved elsewhere.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::Result;
 
+use crate::change::Rows;
 use crate::lines::Lines;
+use crate::moves::Moves;
 use crate::plan::Plan;
 use crate::value::{self, Row};
 use crate::walk::Walk;
@@ -29,6 +33,8 @@ pub(crate) struct Suspects {
     carriers: Vec<BTreeSet<(usize, usize)>>,
     /// Whether the loser, and whether the winner, may have reused it.
     sides: HashMap<Parent, [bool; 2]>,
+    /// For each table, its key's column, and the keys that the loser updated above the last row that it kept.
+    highest: HashMap<usize, (usize, HashSet<i64>)>,
 }
 
 fn number(value: &value::Value) -> Option<i64> {
@@ -89,13 +95,26 @@ fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
 
 impl Suspects {
     pub(crate) fn find(plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<Suspects> {
-        let mut suspects = Suspects { carriers: find_carriers(plan), sides: HashMap::new() };
+        let mut suspects = Suspects {
+            carriers: find_carriers(plan),
+            sides: HashMap::new(),
+            highest: HashMap::new(),
+        };
         let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
-        if plan.has_base && !parents.is_empty() {
+        if plan.has_base && plan.tables.iter().any(|it| it.table.reuses_keys) {
             suspects.add_highest_updates(plan, versions, &parents)?;
         }
         if !suspects.sides.is_empty() {
             suspects.clear_by_witnesses(plan, versions)?;
+        }
+        let moves = Moves::all(plan);
+        for (&table, (_, keys)) in &suspects.highest {
+            // What refers to such a row waits with it.
+            for &key in
+                keys.iter().filter(|_| parents.contains(&table) && moves[table].has_a_goal())
+            {
+                suspects.sides.entry((table, key)).or_default()[0] = true;
+            }
         }
         Ok(suspects)
     }
@@ -108,7 +127,7 @@ impl Suspects {
     ) -> Result<()> {
         let mut updated = vec![[Vec::new(), Vec::new()]; plan.tables.len()];
         Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
-            if base.is_empty() || !parents.contains(&table) {
+            if base.is_empty() || !plan.tables[table].table.reuses_keys {
                 return Ok(());
             }
             for (row, updated) in sides.into_iter().zip(&mut updated[table]) {
@@ -122,10 +141,18 @@ impl Suspects {
             Ok(())
         })?;
         for (table, sides) in updated.into_iter().enumerate() {
-            for (side, updates) in sides.into_iter().enumerate() {
-                let names = naming_columns(&updates);
+            if !sides[0].is_empty() {
+                let keys = sides[0].iter().map(|it| it.0).collect();
+                self.highest.insert(table, (plan.tables[table].key[0], keys));
+            }
+            for (side, updates) in
+                sides.into_iter().enumerate().filter(|_| parents.contains(&table))
+            {
+                let is_named = !naming_columns(&updates).is_empty();
+                let all = 0..updates.first().map_or(0, |it| it.1.len());
+                let kept = Vec::from_iter(all.filter(|&at| updates.iter().any(|it| it.1[at].1)));
                 for (key, columns) in updates {
-                    if names.is_empty() || names.iter().any(|&at| !columns[at].1) {
+                    if !is_named || kept.iter().any(|&at| !columns[at].1) {
                         self.sides.entry((table, key)).or_default()[side] = true;
                     }
                 }
@@ -141,8 +168,11 @@ impl Suspects {
                 return Ok(());
             }
             let compared = &plan.tables[table];
+            // A reference that may be null can leave and come back while its row stays.
             let could_come_again = !compared.has_fresh_keys
-                || self.carriers[table].iter().any(|it| compared.key.contains(&it.0));
+                || self.carriers[table].iter().any(|&(at, _)| {
+                    compared.key.contains(&at) || !compared.table.columns[at].not_null
+                });
             for parent in self.referred_to_by(table, &value::decode(base)) {
                 let counts = witnesses.entry(parent).or_default().iter_mut().zip(sides);
                 counts
@@ -158,6 +188,14 @@ impl Suspects {
         }
         self.sides.retain(|_, it| it.contains(&true));
         Ok(())
+    }
+
+    /// Whether this update of the loser's may be a delete and an insert.
+    pub(crate) fn may_overwrite(&self, rows: &Rows) -> bool {
+        self.highest
+            .get(&rows.table)
+            .zip(rows.before.as_ref())
+            .is_some_and(|((at, keys), row)| number(&row[*at]).is_some_and(|it| keys.contains(&it)))
     }
 
     pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {

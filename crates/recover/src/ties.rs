@@ -130,7 +130,10 @@ pub(crate) struct Ties {
 }
 
 /// Each topic's causes and dependants.
-pub(crate) struct Facts(Lines);
+pub(crate) struct Facts {
+    lines: Lines,
+    pub(crate) suspects: Suspects,
+}
 
 impl Ties {
     pub(crate) fn new(plan: &Plan<'_>, suspects: Suspects, scratch: &Scratch) -> Result<Ties> {
@@ -220,10 +223,13 @@ impl Ties {
         let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
         let of_key = |(table, key)| held(format!("{table}.{key}"));
         if change.is_some() {
-            let departure = ties.moves.departure(rows).and_then(held);
-            add(Topic::Moved, &departure, DEPENDANT, change)?;
-            if rows.after.is_none() && rows.winner.is_some() {
-                add(Topic::Unmoved, &departure, CAUSE, change)?;
+            if rows.after.is_none() || self.suspects.may_overwrite(rows) {
+                for departure in ties.moves.departures(rows).map(held) {
+                    add(Topic::Moved, &departure, DEPENDANT, change)?;
+                    if rows.after.is_none() && rows.winner.is_some() {
+                        add(Topic::Unmoved, &departure, CAUSE, change)?;
+                    }
+                }
             }
             for arrival in ties.moves.arrivals(rows).map(held) {
                 add(Topic::Moved, &arrival, CAUSE, change)?;
@@ -231,13 +237,14 @@ impl Ties {
                     add(Topic::Unmoved, &arrival, DEPENDANT, change)?;
                 }
             }
-            let contents = ties.moves.within(rows).and_then(held);
             let [own_end, other_end] = match rows.after {
                 Some(_) => [Topic::NewKey, Topic::OldKey],
                 None => [Topic::OldKey, Topic::NewKey],
             };
-            add(own_end, &contents, CAUSE, change)?;
-            add(other_end, &contents, DEPENDANT, change)?;
+            for contents in ties.moves.within(rows).map(held) {
+                add(own_end, &contents, CAUSE, change)?;
+                add(other_end, &contents, DEPENDANT, change)?;
+            }
             let own = rows.before.iter().chain(&rows.after);
             for parent in own.flat_map(|it| self.suspects.referred_to_by(table, it)) {
                 add(Topic::Reused, &of_key(parent), DEPENDANT, change)?;
@@ -261,7 +268,7 @@ impl Ties {
     }
 
     pub(crate) fn finish(self) -> Result<Facts> {
-        self.facts.finish().map(Facts)
+        Ok(Facts { lines: self.facts.finish()?, suspects: self.suspects })
     }
 }
 
@@ -270,7 +277,7 @@ impl Facts {
     pub(crate) fn spread(&self, conflicts: &mut [Option<Conflict>]) -> Result<()> {
         let mut chained = BTreeSet::new();
         for passes in 1.. {
-            let growing = pass(&self.0, conflicts, &chained)?;
+            let growing = pass(&self.lines, conflicts, &chained)?;
             if growing.is_empty() {
                 break;
             } else if passes >= EXACT_PASSES {

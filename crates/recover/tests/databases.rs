@@ -1379,9 +1379,9 @@ fn a_gap_does_not_double_a_sale_that_was_amended() {
     }
 }
 
-/// Q222.
+/// Q222 and Q274.
 #[test]
-fn an_unlogged_table_holds_back_only_the_rows_that_it_could_take() {
+fn an_unlogged_table_holds_back_every_delete_and_the_rows_that_stand_for_them() {
     let split = Split::postgres(
         "CREATE UNLOGGED TABLE outgoing (id int, fare int);
         CREATE TABLE sales (id int PRIMARY KEY, fare int); INSERT INTO sales VALUES (1, 5);
@@ -1393,8 +1393,8 @@ fn an_unlogged_table_holds_back_only_the_rows_that_it_could_take() {
     let expected = [
         "sales delete 1 maybe_moved",
         "sales insert 2 maybe_moved",
-        "tickets delete 1",
-        "tickets insert 2",
+        "tickets delete 1 maybe_moved",
+        "tickets insert 2 maybe_moved",
     ];
     assert_eq!(split.list(), expected);
 }
@@ -1542,4 +1542,126 @@ fn a_sale_that_the_loser_exported_to_a_text_file_stays() {
     );
     fs::write(split.path("loser/day-1.csv"), "old,1\n").unwrap();
     assert_eq!(split.recover().conflicts, 1, "the exported sale is deleted");
+}
+
+/// Q270.
+#[test]
+fn a_sale_in_a_new_archive_is_not_overwritten_by_the_next_with_its_rowid() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, ticket); INSERT INTO sales VALUES (1, 'old');",
+        "DELETE FROM sales; INSERT INTO sales VALUES (NULL, 'new'), (NULL, 'newer');",
+        "",
+    );
+    fs::copy(split.path("base/db"), split.path("loser/archive")).unwrap();
+    assert_mentions(&split.recover().gaps.concat(), "made the database archive");
+    assert_eq!(split.list(), ["sales update 1 maybe_moved", "sales insert 2"]);
+}
+
+fn assert_a_moved_booking_stays(key: &str) {
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE bookings (train, seat INT, passenger, pence, changed, PRIMARY KEY ({key}));
+            INSERT INTO bookings VALUES ('IC1', 1, 'Ann', 900, '09:00');"
+        ),
+        "UPDATE bookings SET seat = 2, changed = '10:05';",
+        "INSERT INTO bookings VALUES ('IC1', 2, 'Bob', 450, '10:07');",
+    );
+    assert_eq!(split.recover().conflicts, 2, "the booking is deleted");
+}
+
+/// Q271.
+#[test]
+fn a_booking_that_got_another_seat_and_a_new_time_stays_unless_it_arrives() {
+    assert_a_moved_booking_stays("train, seat");
+}
+
+/// Q271, still open: with a key of one column, all other columns must be equal.
+#[test]
+#[should_panic(expected = "the booking is deleted")]
+fn a_booking_that_got_a_whole_new_key_and_a_new_time_stays_unless_it_arrives() {
+    assert_a_moved_booking_stays("seat");
+}
+
+fn assert_an_archived_sale_stays(columns: &str) {
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE sales (ticket TEXT PRIMARY KEY, passenger, pence, note); INSERT INTO sales VALUES ('T', 'Ann', 9, 'x');
+            CREATE TABLE archive (id INTEGER PRIMARY KEY, {columns});"
+        ),
+        "INSERT INTO archive SELECT 1, passenger, pence FROM sales; DELETE FROM sales;",
+        "INSERT INTO archive VALUES (1, 'Bob', 4);",
+    );
+    assert_eq!(split.recover().conflicts, 2, "the sale is in neither table");
+}
+
+/// Q272.
+#[test]
+fn a_sale_stays_if_an_archive_with_most_of_its_columns_does_not_get_it() {
+    assert_an_archived_sale_stays("passenger, pence");
+}
+
+/// Q272, still open: columns are matched by name.
+#[test]
+#[should_panic(expected = "the sale is in neither table")]
+fn a_sale_stays_if_an_archive_with_other_names_for_its_columns_does_not_get_it() {
+    assert_an_archived_sale_stays("who, amount");
+}
+
+/// Q273.
+#[test]
+fn a_sale_with_many_times_is_found_as_json_in_a_table_without_a_key() {
+    let split = Split::postgres(
+        "CREATE TABLE sales (id int PRIMARY KEY, a timestamptz, b timestamptz, c timestamptz); CREATE TABLE archive (doc jsonb);
+        INSERT INTO sales SELECT 1, t, t, t FROM (VALUES ('2020-03-17 14:25:36Z'::timestamptz)) v (t);",
+        "INSERT INTO archive SELECT to_jsonb(sales) FROM sales; DELETE FROM sales;",
+        "",
+    );
+    assert_eq!(split.recover().conflicts, 2);
+}
+
+/// Q275.
+#[test]
+fn neither_a_standing_seat_nor_the_close_of_the_day_vouches_for_a_sale() {
+    let base = "CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, buyer, is_closed);
+        INSERT INTO sales SELECT value, 'S' || value, 'Ann', 0 FROM generate_series(1, 30);
+        CREATE TABLE seats (id INTEGER PRIMARY KEY AUTOINCREMENT, sale INT REFERENCES sales ON DELETE SET NULL);
+        CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT REFERENCES sales);";
+    let resell = "PRAGMA foreign_keys = ON; DELETE FROM sales WHERE id = 30; INSERT INTO sales VALUES (NULL, 'S30', 'Bob', 0);";
+    for (seat, then) in [
+        ("INSERT INTO seats VALUES (1, 30);", "UPDATE seats SET sale = 30;"),
+        ("", "UPDATE sales SET is_closed = 1;"),
+    ] {
+        let loser = "INSERT INTO paid VALUES ('Ann', 30);";
+        let split = Split::sqlite(&format!("{base} {seat}"), loser, &format!("{resell} {then}"));
+        split.recover();
+        assert_eq!(split.list(), ["paid insert Ann key_maybe_reused"], "{then}");
+    }
+}
+
+/// Q276.
+#[test]
+fn a_refund_goes_in_with_the_update_of_its_sale_or_waits_with_it() {
+    let base = "CREATE TABLE sales (id INTEGER PRIMARY KEY, ticket, state);
+        INSERT INTO sales SELECT value, 'T' || value, 'valid' FROM generate_series(1, 30);
+        CREATE TABLE refunds (id TEXT PRIMARY KEY, sale INT REFERENCES sales);
+        CREATE TABLE history (n INTEGER PRIMARY KEY AUTOINCREMENT, ticket, state);";
+    for (which, counts) in [("id <= 15", "15|15"), ("id > 15", "0|0")] {
+        let loser = format!(
+            "INSERT INTO refunds SELECT 'R' || id, id FROM sales WHERE {which};
+            INSERT INTO history SELECT NULL, ticket, state FROM sales WHERE {which};
+            UPDATE sales SET state = 'refunded' WHERE {which};"
+        );
+        let winner =
+            "INSERT INTO history SELECT value, 'other', 'valid' FROM generate_series(1, 15);
+            INSERT INTO sales VALUES (31, 'T31', 'valid');";
+        let split = Split::sqlite(
+            base,
+            &(loser + "INSERT INTO sales VALUES (32, 'T32', 'valid');"),
+            winner,
+        );
+        split.recover();
+        let query =
+            "SELECT (SELECT count(*) FROM refunds), count(*) FROM sales WHERE state = 'refunded';";
+        assert_eq!(split.open("winner").sql(&(split.read("changes.sql") + query)), counts);
+    }
 }
