@@ -17,7 +17,7 @@ A walk through the map counts the slots that only such versions hold, each once.
 
 An independent tester showed that the need grows while the peer sells on. So each step adds what the peer has written since the meeting. The snapshots that went before the need outgrew the room stay lost.
 
-A resync that compares by hash cannot know its size beforehand. It still takes room as a write does.
+That count misses data in blocks that the peer had trimmed in the cut, so all snapshots can still go in vain. A resync that compares by hash cannot know its size beforehand. It still takes room as a write does.
 
 **Cost:** while a fetch lacks room and the rough sum says that snapshots might make it, that walk runs in slices, for at most a twentieth of the time.
 

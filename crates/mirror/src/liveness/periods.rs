@@ -10,6 +10,8 @@ use crate::api::Config;
 #[derive(Clone, Copy, Debug)]
 pub struct Periods {
     link_timeout: Duration,
+    /// Of the two nodes' values. The peer goes on without this node by its own.
+    shorter_timeout: Duration,
     patience: Duration,
     peer_patience: Duration,
     disk_timeout: Duration,
@@ -31,6 +33,7 @@ impl Config {
         } = *self;
         Periods {
             link_timeout,
+            shorter_timeout: link_timeout,
             patience,
             peer_patience,
             disk_timeout,
@@ -42,13 +45,21 @@ impl Config {
 
 /// A link that falls silent.
 impl Periods {
+    pub(crate) const USUAL_LINK_TIMEOUT: Duration = Duration::from_millis(700);
+
+    /// Beside a peer that has told its timeout. No setting is under the least that counts here.
+    pub(crate) fn beside(self, peers_timeout: Option<Duration>) -> Periods {
+        let peers = peers_timeout.unwrap_or(Duration::MAX).max(Duration::from_millis(50));
+        Periods { shorter_timeout: self.link_timeout.min(peers), ..self }
+    }
+
     /// Silence for this long is a cut.
     pub(crate) fn silence(self) -> Duration {
         self.link_timeout
     }
 
     pub(crate) fn heartbeat(self) -> Duration {
-        self.link_timeout / 7
+        self.shorter_timeout / 7
     }
 
     /// After this much silence, a node looks at whether the link still delivers.
@@ -78,7 +89,7 @@ impl Periods {
     /// After its process, disk or memo has held writes up for this long, their clients may have
     /// given up, and made newer ones through the peer.
     pub(crate) fn late(self) -> Duration {
-        self.link_timeout / 2
+        self.shorter_timeout / 2
     }
 
     /// The same beside a peer that waits only so long. No timer can tell less than the least from a sleep.
@@ -93,12 +104,12 @@ impl Periods {
 
     /// After its process has not run for this long, the peer has gone on without it.
     pub(crate) fn pause(self) -> Duration {
-        self.silence()
+        self.shorter_timeout
     }
 
     /// After a pause that was nearly too long, the link may still end within this time.
     pub(crate) fn after_pause(self) -> Duration {
-        self.link_timeout / 2
+        self.shorter_timeout / 2
     }
 
     /// A disk that completes nothing for this long takes its node out of the pair.
@@ -127,7 +138,7 @@ impl Periods {
     /// A peer that closed the link may be back at once. It gets this time before our first lone
     /// write, which might otherwise make a divergence out of a hiccup.
     pub(crate) fn grace(self) -> Duration {
-        (2 * self.heartbeat()).min(self.lease())
+        (2 * (self.link_timeout / 7)).min(self.lease())
     }
 
     /// A link that ends after this much silence was probably cut, along with other pairs'.

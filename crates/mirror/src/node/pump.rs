@@ -143,7 +143,7 @@ impl Node {
                 parts.versions.memo_mut().set_peer_lacks_base(false);
             }
         });
-        // A peer with a longer `link_timeout` beats more seldom than this node needs.
+        // A peer of an earlier release with a longer `link_timeout` beats more seldom than this node needs.
         let silent_from = self.timers.last_heard + 2 * self.periods().missed_heartbeats();
         if heartbeat_is_due && self.parts.out.now >= silent_from {
             self.parts.out.offer(Lane::Control, crate::wire::Ping);

@@ -25,6 +25,7 @@ const OTHER_KEYS: &[(&str, &str, &str)] = &[
         r#"[{ name = "NAME", key = "KEY", read_only = false }, ...]"#,
         "Who may use the admin API. `twinvol operator` changes them, with no restart.",
     ),
+    ("trailing_memo", "false", "Does nothing. `twinvol set DIR trailing_memo=` removes it."),
 ];
 
 const INTRODUCTION: &str = r#".SH NAME

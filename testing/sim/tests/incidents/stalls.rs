@@ -134,3 +134,30 @@ fn a_long_link_timeout_holds_a_write_for_five_seconds_after_the_peer_has_closed_
     (0..2).for_each(|_| depot.run(&mut |_, _| None));
     assert!(depot.reply.is_some());
 }
+
+/// Q217. Its peer goes on alone long before its own timeout is over.
+#[test]
+fn a_node_judges_its_pause_by_its_peers_shorter_link_timeout() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&with_link_timeout(0.7));
+    depot.nodes[B].retune(depot.now, &with_link_timeout(10.0));
+    depot.run(&mut |_, message| Some(message));
+    let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+    depot.nodes[A]
+        .handle(depot.now, Event::Request { id: 1, client: 1, sent_after: depot.now, request });
+    for _ in 0..400 {
+        depot.now += millis(5);
+        depot.turn(A, depot.now, &mut |_, _| None);
+    }
+    assert!(depot.reply.take().is_some(), "A has not written alone");
+
+    let (link, node) = (depot.link, &mut depot.nodes[B]);
+    node.handle(depot.now, Event::LinkDown(link));
+    let request = Request::Read { export: Export::Volume, offset: 0, length: 1 };
+    node.handle(depot.now, Event::Request { id: 2, client: 1, sent_after: depot.now, request });
+    node.handle(depot.now, Event::LinkRead { by: depot.now });
+    for _ in 0..100 {
+        depot.now += millis(5);
+        depot.turn(B, depot.now, &mut |_, _| None);
+    }
+    assert_eq!(depot.reply, None, "it has answered without looking for its peer");
+}
