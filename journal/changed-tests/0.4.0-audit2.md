@@ -1,6 +1,6 @@
 # A test that changed with the entry for a lone sale
 
-Not yet checked independently. See [Q242](../bugs/Q242-a-lone-sale-that-goes-bad-leaves-no-entry.md).
+[Checked by somebody who did not write it](0.4.0-third-check.md#from-b3401074-to-334c9366). See [Q242](../bugs/Q242-a-lone-sale-that-goes-bad-leaves-no-entry.md).
 
 | Test | Change | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with Q270 to Q276
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-third-check.md#from-b3401074-to-334c9366).
 
 | Test | Change | Why |
 |---|---|---|

@@ -36,3 +36,18 @@ The first three have since been mended as the table says. U604's allowance now n
 | `two_busy_writers_that_part` | Stricter: every seed is read |
 | Not recorded: `overtaken-without-need` has lost its `known` line; the TLS client's cipher; the first URI of a snapshot's name; the list of lockers | Stricter |
 | [The store's tests in format 8](0.4.0-store-in-format-8.md) (43689d23) | As strict. Each keeps its demand once the twin is ruined too |
+
+## From b3401074 to 334c9366
+
+None of these can hide a lost write or a wrong answer. The three seeds were traced with the new oracle only, so their old failures were not seen again.
+
+| Change | Verdict |
+|---|---|
+| [A half-filled node after a promotion](0.4.0-two-false-alarms.md) | The old oracle was wrong. In both seeds the promotion puts the writes into a copy, and the node then follows, as Q11 allows. Only writes that a copy on the peer owes are waived. But the allowance holds for the rest of a run after any promotion, forced or not. It could end once the pair is level |
+| [A write that a memo holds up](0.4.0-two-false-alarms.md) | **Looser**, and the old oracle was not plainly wrong. The seed needs `--with trims,early-writes --restores`. Two writes wait for a hung memo, and are refused over a discard that was made five seconds before them. That is needless, though a paused node has the same allowance. Any discard counts, not only one of holes. After a restore it may be the node's own, and on an exclusive volume it may be in any block. Only an error is excused. A story with a `known` line would keep the case in sight |
+| [`the_archive_remembers_an_open_case_that_no_log_has`](0.4.0-audit2.md) | Outdated by Q242, and now stricter: it proves that no log has the entry |
+| [The unlogged table](0.4.0-recover3.md) | The old test demanded the rule that lost sales. The list is still exact, but it no longer has a change that must go through |
+| `what_829a8b69_has_sent_and_pruned_is_checked_restored_and_pruned` (not recorded) | Stricter about the ledger. But a further prune now comes before the check that backup 2's data is gone, so the earlier prune may leave it. Move the new steps behind that check |
+| The four mends above | As proposed. The judge still allows an `Abort` after 30 s where Q251 now waits longer, so only that bug's own test demands the wait |
+| U601's story; `root_prunes_as_the_user_who_sends` | Stricter: one has lost its `known` line, and the other has more steps |
+| `Fleet::enlist`; the golden pulse | The same steps, and the same bytes |
