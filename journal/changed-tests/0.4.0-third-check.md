@@ -51,3 +51,5 @@ None of these can hide a lost write or a wrong answer. The three seeds were trac
 | The four mends above | As proposed. The judge still allows an `Abort` after 30 s where Q251 now waits longer, so only that bug's own test demands the wait |
 | U601's story; `root_prunes_as_the_user_who_sends` | Stricter: one has lost its `known` line, and the other has more steps |
 | `Fleet::enlist`; the golden pulse | The same steps, and the same bytes |
+
+The order of the steps in `what_829a8b69_has_sent_and_pruned` has since been mended.

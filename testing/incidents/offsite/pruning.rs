@@ -77,12 +77,12 @@ fn what_829a8b69_has_sent_and_pruned_is_checked_restored_and_pruned() {
     backup(&["prune", &url, "--keep", "1", "--unlock"]).ok();
     let kept = assert_whole();
     assert!(kept.starts_with(&[4]) && kept.ends_with(&[7]) && kept.len() < 4, "{kept:?}");
+    let data = fs::read_dir(folder.join("sent/data")).unwrap().flatten();
+    assert!(data.into_iter().all(|it| !text(&it.path()).contains("/000002-")));
     // Nor does backup 4 rest on the ledger alone.
     fs::remove_dir_all(folder.join("kept/ledger")).unwrap();
     backup(&["prune", &url, "--keep", "1"]).ok();
     assert!(assert_whole().starts_with(&[4]));
-    let data = fs::read_dir(folder.join("sent/data")).unwrap().flatten();
-    assert!(data.into_iter().all(|it| !text(&it.path()).contains("/000002-")));
 
     pair.a.run("restore", &["--from", &url, "--yes"]).ok();
     let last = send(&pair.a);

@@ -45,6 +45,8 @@ impl Node {
             false => (Duration::ZERO, period),
             true => (Duration::ZERO, period - period / 32),
         };
+        // The peer may have told a shorter timeout since.
+        self.timers.next_heartbeat = self.timers.next_heartbeat.min(now + period);
         let is_due = now + early >= self.timers.next_heartbeat;
         if is_due {
             self.timers.next_heartbeat = now + next;

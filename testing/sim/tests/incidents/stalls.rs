@@ -161,3 +161,23 @@ fn a_node_judges_its_pause_by_its_peers_shorter_link_timeout() {
     }
     assert_eq!(depot.reply, None, "it has answered without looking for its peer");
 }
+
+/// Q217. Otherwise its peer could leave it early in a pause that seems short.
+#[test]
+fn a_node_beats_faster_as_soon_as_it_hears_of_a_shorter_link_timeout() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&with_link_timeout(120.0));
+    // That makes it beat now, and so not again for 17 s.
+    depot.nodes[B].retune(depot.now, &with_link_timeout(119.0));
+    depot.nodes[A].retune(depot.now, &with_link_timeout(0.7));
+    let mut sent_by_b = [0; 60];
+    for sent in &mut sent_by_b {
+        depot.now += millis(5);
+        for side in [B, A] {
+            depot.turn(side, depot.now, &mut |from, message| {
+                *sent += usize::from(from == B);
+                Some(message)
+            });
+        }
+    }
+    assert!(sent_by_b[30..].iter().any(|&it| it > 0), "{sent_by_b:?}");
+}
