@@ -1,6 +1,6 @@
 # Q220: `recover`'s SQL deletes sales that the loser archived in another folder
 
-Status: fixed for SQLite files; open for exports in other forms
+Status: fixed
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -13,12 +13,13 @@ A new SQLite file was sought only in the database's folder, and one level below.
 
 ## Fix
 
-The loser's whole version is searched, if the SQL would remove a row. Rows that the loser exported in another form, such as CSV or a compressed file, still count as deleted. They are listed whole.
+At first the loser's whole version was searched for a new SQLite file, which is still a gap. That missed a CSV or a compressed file, and an archive that the base had too.
+[The SQL removes rows only if it brings everything else](../recover-deletes.md), so any changed file now holds every delete back.
 
 ## Test
 
-`a_new_archive_anywhere_in_the_version_keeps_its_rows_in_the_database`. `a_sale_that_the_loser_exported_to_a_text_file_stays` is expected to fail.
+`a_new_archive_anywhere_in_the_version_keeps_its_rows_in_the_database`, `a_sale_that_the_loser_exported_to_a_text_file_stays`, `a_void_that_waits_keeps_out_only_the_rows_that_may_stand_for_it`
 
 ## Cost
 
-One walk of the file system. Any new SQLite file, a backup too, is a gap if the loser also deleted rows.
+One walk of the file system. Any new SQLite file, a backup too, is a gap if the loser also deleted rows. Beside a log on the same file system, every void is a conflict.

@@ -20,6 +20,8 @@ The fix of [Q23](Q23-moved-rows-are-deleted.md) held back every delete at any ga
 Holding back every insert of such a table was rejected: one void would keep all the sales out of the SQL. So a replacement with no parent and under half its values in common still goes in
 beside the old row, whose delete is listed as a conflict. An update that belongs to a held change goes in too, as beside any conflict.
 
+The searches by words and by half the values have since given way to [another rule](../recover-deletes.md).
+
 ## Test
 
 `a_gap_does_not_double_a_sale_that_was_amended`, `an_unlogged_table_holds_back_every_delete_and_the_rows_that_stand_for_them`, `a_row_that_stays_in_its_table_does_not_arrive_in_another`

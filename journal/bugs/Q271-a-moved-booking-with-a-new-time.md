@@ -1,6 +1,6 @@
 # Q271: a booking that gets another key and a new time is deleted
 
-Status: open
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -13,13 +13,12 @@ A delete and an insert waited for each other only if all their other columns wer
 
 ## Fix
 
-In part. With a key of several columns and at least three others, one of those may differ. The delete still goes in if two differ, or if the key is one column or there are under three others.
-Doing the same for every table was rejected, since each new sale would cost two facts for each column.
+Letting one column differ mended only keys of several columns. [The SQL removes rows only if it brings everything else](../recover-deletes.md), so the old row now stays beside any new row in conflict.
 
 ## Test
 
-`a_booking_that_got_another_seat_and_a_new_time_stays_unless_it_arrives`. What is open: `a_booking_that_got_a_whole_new_key_and_a_new_time_stays_unless_it_arrives`, an expected failure.
+`a_booking_that_got_another_seat_and_a_new_time_stays_unless_it_arrives`, `a_booking_that_got_a_whole_new_key_and_a_new_time_stays_unless_it_arrives`
 
 ## Cost
 
-In such a table, two temporary lines for each column of each insert and delete, and more rows that wait together. The time was not measured.
+That of the rule.

@@ -1,6 +1,6 @@
 # Q272: a sale leaves for an archive with other columns, and does not arrive
 
-Status: open
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -13,12 +13,12 @@ A table counted as a goal only if it had every column by name.
 
 ## Fix
 
-In part. Half the columns are enough, if they are at least two. An archive with other names for its columns, or one that keeps a row as one text under a key, is still not noticed.
+Asking for only half the columns missed an archive with other names for them. [The SQL removes rows only if it brings everything else](../recover-deletes.md), so the sale now stays beside any new row in conflict.
 
 ## Test
 
-`a_sale_stays_if_an_archive_with_most_of_its_columns_does_not_get_it`. What is open: `a_sale_stays_if_an_archive_with_other_names_for_its_columns_does_not_get_it`, an expected failure.
+`a_sale_stays_if_an_archive_with_most_of_its_columns_does_not_get_it`, `a_sale_stays_if_an_archive_with_other_names_for_its_columns_does_not_get_it`
 
 ## Cost
 
-Rows that agree in the shared columns wait together, even if neither was moved.
+That of the rule.

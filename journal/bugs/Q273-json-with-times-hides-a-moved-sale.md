@@ -13,7 +13,7 @@ The loser moved 100 sales as JSON into a table without a key. `recover` named th
 
 ## Fix
 
-Words also end between digits and letters. A row that was compressed or encoded is still not found.
+Words also end between digits and letters. That search has since given way to [a rule that needs none](../recover-deletes.md).
 
 ## Test
 

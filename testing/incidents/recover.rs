@@ -63,7 +63,7 @@ fn the_list_has_the_losers_206_changes_and_settles_only_its_own_copy() {
     let changes = listed(&case("whole"));
     let count = |kind: &str| changes.iter().filter(|it| it["change"] == kind).count();
     assert_eq!(["insert", "update", "delete"].map(count), [200, 5, 1]);
-    assert!(changes.iter().all(|it| it["conflict"] == (it["change"] == "insert")));
+    assert!(changes.iter().all(|it| it["conflict"] == (it["change"] != "update")));
 
     assert_mentions(&recover(&pair.a, &id, &case("whole"), &[]).refused(), "not an empty folder");
     let inexact = recover(&pair.a, &id, &case("inexact"), &["--without-base"]);

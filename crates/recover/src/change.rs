@@ -50,7 +50,7 @@ impl Conflict {
             Conflict::StillReferredTo => "a row that stays refers to it",
             Conflict::LongChain => "it may be part of a long chain of rows in conflict",
             Conflict::MaybeMoved => {
-                "the loser may only have moved this row, or one that it stands for, to a place that gets no SQL"
+                "the loser may only have moved this row, or one that it stands for, to a file or a row that gets no SQL"
             }
             Conflict::KeyMaybeReused => {
                 "one side may have deleted this row, or its parent, and given the number to another"

@@ -26,14 +26,14 @@ fn judge([base, loser, winner]: [&[u8]; 3]) -> Option<Conflict> {
 /// Also returns what ties the changes together, by which conflicts spread.
 pub(crate) fn compare(
     plan: &Plan<'_>,
-    versions: [Lines; 3],
+    versions: &[Lines; 3],
     marks: &mut Marks,
     scratch: &Scratch,
     progress: &Progress,
 ) -> Result<(Changes, Facts)> {
-    let mut ties = Ties::new(plan, Suspects::find(plan, &versions)?, scratch)?;
+    let mut ties = Ties::new(plan, Suspects::find(plan, versions)?, scratch)?;
     let (mut spool, mut conflicts) = (Spool::new(scratch)?, Vec::new());
-    Walk::over(&versions, |Walk { table, rows: [base, loser, winner], .. }| {
+    Walk::over(versions, |Walk { table, rows: [base, loser, winner], .. }| {
         progress.count();
         let base = if plan.has_base { base } else { winner };
         let is_change = loser != base && (plan.has_base || !loser.is_empty());

@@ -1,136 +1,131 @@
 //! Rows that the loser lacks, but may have put where the SQL does not reach.
 //!
-//! Such a row stays. So a new row that may stand for it waits too, or one sale would be there twice.
+//! No comparison can tell a void from a move: the row may have been renamed, summed up or compressed.
+//! So the SQL removes a row only if it also brings everything else that the loser wrote.
+//!
+//! A new row that may stand for one that stays waits too, or one sale would be there twice.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::Result;
 
 use crate::change::{Changes, Conflict, Rows};
+use crate::lines::Lines;
 use crate::plan::{Compared, Plan};
-use crate::reuse::Suspects;
-use crate::value::{Row, Value, loosely};
+use crate::ties::Facts;
+use crate::value::{self, Row, Value, loosely};
+use crate::walk::Walk;
 
-fn hash(what: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    what.hash(&mut hasher);
-    hasher.finish()
+/// A value that more of the loser's rows have, such as a till or a fare, does not tie two of them together.
+const RARE: usize = 32;
+
+/// What the loser wrote, or may have written, outside the rows that are listed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Elsewhere {
+    Nothing,
+    Files,
+    Gap,
 }
 
-/// A log or an archive may keep a whole row in one text.
-fn words(value: &Value) -> Vec<u64> {
-    let text = loosely(value);
-    let words = text.split(|it| it.is_ascii() && !it.is_ascii_alphanumeric());
-    // JSON has a `T` between a date and its time.
-    words
-        .flat_map(|it| it.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()))
-        .map(hash)
-        .collect()
+pub(crate) struct Hidden<'a> {
+    pub(crate) plan: &'a Plan<'a>,
+    pub(crate) versions: &'a [Lines; 3],
+    pub(crate) facts: &'a Facts,
+    pub(crate) elsewhere: Elsewhere,
 }
 
-/// At least half of them hold, and there is one.
-fn half_hold(facts: impl Iterator<Item = bool>) -> bool {
-    let (held, all) = facts.fold((0, 0), |(held, all), it| (held + usize::from(it), all + 1));
-    held > 0 && held * 2 >= all
+/// A text is the same in any column. A number means something only in its own.
+fn hashes(table: usize, row: &Row) -> impl Iterator<Item = u64> {
+    row.iter().enumerate().filter(|it| *it.1 != Value::Null).map(move |(at, value)| {
+        let mut hasher = DefaultHasher::new();
+        (matches!(value, Value::Number(_)).then_some((table, at)), loosely(value))
+            .hash(&mut hasher);
+        hasher.finish()
+    })
 }
 
-/// What the rows that stay have in their columns, and which parents.
-#[derive(Default)]
-struct Staying(HashSet<u64>);
-
-impl Staying {
-    fn values(table: usize, compared: &Compared<'_>, row: &Row) -> Vec<u64> {
-        let contents = row.iter().enumerate().filter(|it| !compared.key.contains(&it.0));
-        let contents = contents.filter(|it| *it.1 != Value::Null);
-        contents.map(|(at, it)| hash((table, at, loosely(it)))).collect()
-    }
-
-    fn parents(table: usize, compared: &Compared<'_>, row: &Row) -> Vec<u64> {
-        let parents = compared.table.references.iter().filter_map(|it| {
-            let columns = compared.table.positions(&it.columns)?;
-            let key = columns.iter().map(|&at| (row[at] != Value::Null).then(|| loosely(&row[at])));
-            Some(hash((table, &columns, key.collect::<Option<Vec<_>>>()?)))
-        });
-        parents.collect()
-    }
-
-    fn add(&mut self, table: usize, compared: &Compared<'_>, row: &Row) {
-        self.0.extend(Staying::values(table, compared, row));
-        self.0.extend(Staying::parents(table, compared, row));
-    }
-
-    fn is_like(&self, table: usize, compared: &Compared<'_>, row: &Row) -> bool {
-        Staying::parents(table, compared, row).iter().any(|it| self.0.contains(it))
-            || half_hold(Staying::values(table, compared, row).iter().map(|it| self.0.contains(it)))
+/// Whether the winner will lack something that this change wrote.
+fn is_left_behind(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflict>) -> bool {
+    match conflict {
+        None | Some(Conflict::Applied | Conflict::SameOnWinner) => false,
+        // SQLite's are the tables behind an index, and PostgreSQL's are large objects.
+        Some(Conflict::Internal) => compared.table.database.is_some() && rows.after.is_some(),
+        Some(_) => rows.after.is_some(),
     }
 }
 
-/// Whether the SQL would remove a row, or may put another in its place.
-fn is_removal(compared: &Compared<'_>, suspects: &Suspects, rows: &Rows) -> bool {
-    rows.after.is_none()
-        || suspects.may_overwrite(rows)
-        || (rows.before.is_some() && compared.may_be_remade)
-}
+impl Hidden<'_> {
+    /// Whether the SQL would remove a row, or may put another in its place.
+    fn is_removal(&self, rows: &Rows) -> bool {
+        let suspects = &self.facts.suspects;
+        rows.after.is_none()
+            || (rows.before.is_some() && self.plan.tables[rows.table].may_be_remade)
+            || suspects.seems_to_overwrite(rows)
+            || (self.elsewhere == Elsewhere::Gap && suspects.may_overwrite(rows))
+    }
 
-pub(crate) fn has_removals(
-    plan: &Plan<'_>,
-    suspects: &Suspects,
-    changes: &Changes,
-) -> Result<bool> {
-    let mut has_any = false;
-    changes.for_each(|_, rows, conflict| {
-        has_any |= conflict.is_none() && is_removal(&plan.tables[rows.table], suspects, rows);
-        Ok(())
-    })?;
-    Ok(has_any)
-}
+    pub(crate) fn has_removals(&self, changes: &Changes) -> Result<bool> {
+        let mut has_any = false;
+        changes.for_each(|_, rows, conflict| {
+            has_any |= conflict.is_none() && self.is_removal(rows);
+            Ok(())
+        })?;
+        Ok(has_any)
+    }
 
-/// `has_new_file` says that the loser has made a database, which may have any of its rows.
-pub(crate) fn hold_back(
-    plan: &Plan<'_>,
-    suspects: &Suspects,
-    changes: &mut Changes,
-    has_new_file: bool,
-) -> Result<()> {
-    let mut in_gaps = HashSet::new();
-    changes.for_each(|_, rows, _| {
-        let obstacle = plan.tables[rows.table].obstacle_to(rows);
-        if rows.before.is_none() && obstacle.is_some_and(|it| it != Conflict::Internal) {
-            in_gaps.extend(rows.latest().iter().flat_map(words));
+    /// Marks changes until none that is left depends on a conflict, or removes what may only have moved.
+    pub(crate) fn spread(&self, changes: &mut Changes) -> Result<()> {
+        self.facts.spread(&mut changes.conflicts)?;
+        let mut lacks_any = self.elsewhere != Elsewhere::Nothing;
+        let mut removals = vec![false; changes.conflicts.len()];
+        changes.for_each(|number, rows, conflict| {
+            lacks_any |= is_left_behind(&self.plan.tables[rows.table], rows, conflict);
+            removals[number] = conflict.is_none() && self.is_removal(rows);
+            Ok(())
+        })?;
+        if !lacks_any || !removals.contains(&true) {
+            return Ok(());
         }
-        Ok(())
-    })?;
-    let is_in_a_gap = |row: &Row| {
-        let values = row.iter().map(words).filter(|it| !it.is_empty());
-        half_hold(values.map(|words| words.iter().all(|it| in_gaps.contains(it))))
-    };
-    let (mut held, mut staying) = (Vec::new(), Staying::default());
-    changes.for_each(|number, rows, conflict| {
-        let compared = &plan.tables[rows.table];
-        let removed = rows
-            .before
-            .as_ref()
-            .filter(|_| conflict.is_none() && is_removal(compared, suspects, rows));
-        let Some(row) = removed else { return Ok(()) };
-        if compared.may_be_remade {
-            // The old rows were put aside as a whole, so the new ones do not stand for them.
-            held.push(number);
-        } else if has_new_file || compared.may_be_hidden || is_in_a_gap(row) {
-            held.push(number);
-            if rows.after.is_none() {
-                staying.add(rows.table, compared, row);
+        let held = changes.conflicts.iter_mut().zip(removals).filter(|it| it.1);
+        held.for_each(|it| *it.0 = Some(Conflict::MaybeMoved));
+        for number in self.stand_ins(changes)? {
+            changes.conflicts[number] = Some(Conflict::MaybeMoved);
+        }
+        self.facts.spread(&mut changes.conflicts)
+    }
+
+    /// The new rows that share a rare value with a row whose delete waits.
+    fn stand_ins(&self, changes: &Changes) -> Result<Vec<usize>> {
+        let mut counts = HashMap::<u64, usize>::new();
+        changes.for_each(|_, rows, conflict| {
+            // The rows of a table that was made again were put aside as a whole, so no new one stands for them.
+            let is_remade = self.plan.tables[rows.table].may_be_remade;
+            if conflict == Some(Conflict::MaybeMoved) && rows.after.is_none() && !is_remade {
+                counts.extend(hashes(rows.table, rows.latest()).map(|it| (it, 0)));
             }
+            Ok(())
+        })?;
+        let mut found = Vec::new();
+        if counts.is_empty() {
+            return Ok(found);
         }
-        Ok(())
-    })?;
-    changes.for_each(|number, rows, conflict| {
-        let is_insert = conflict.is_none() && rows.before.is_none();
-        if is_insert && staying.is_like(rows.table, &plan.tables[rows.table], rows.latest()) {
-            held.push(number);
-        }
-        Ok(())
-    })?;
-    held.into_iter().for_each(|it| changes.conflicts[it] = Some(Conflict::MaybeMoved));
-    Ok(())
+        Walk::over(self.versions, |Walk { table, rows: [_, loser, _], .. }| {
+            if !loser.is_empty() {
+                for hash in hashes(table, &value::decode(loser)) {
+                    counts.entry(hash).and_modify(|it| *it += 1);
+                }
+            }
+            Ok(())
+        })?;
+        changes.for_each(|number, rows, conflict| {
+            let is_rare = |hash| counts.get(&hash).is_some_and(|it| *it <= RARE);
+            let is_insert = conflict.is_none() && rows.before.is_none();
+            if is_insert && hashes(rows.table, rows.latest()).any(is_rare) {
+                found.push(number);
+            }
+            Ok(())
+        })?;
+        Ok(found)
+    }
 }

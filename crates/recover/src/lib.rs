@@ -53,6 +53,7 @@ use anyhow::{Context, Result, ensure};
 use self::applied::Marks;
 use self::case::{Case, Folder, Origin};
 use self::engine::Engine;
+use self::hidden::{Elsewhere, Hidden};
 use self::lines::Sorter;
 use self::plan::Plan;
 pub use self::progress::Progress;
@@ -130,19 +131,24 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     progress.begin("Comparing", Some("rows"));
     let winners_engine = opened[2].as_ref().map(|it| it.0.as_ref());
     let mut marks = Marks::read(winners_engine, &origin).context("in the winner's version")?;
-    let (mut changes, facts) = compare::compare(&plan, rows, &mut marks, scratch, progress)?;
+    let (mut changes, facts) = compare::compare(&plan, &rows, &mut marks, scratch, progress)?;
     progress.begin("Following foreign keys", None);
     let mut gaps = Vec::new();
-    if hidden::has_removals(&plan, &facts.suspects, &changes)? {
-        let new_file = whereabouts::new_database(database, &versions)?;
-        hidden::hold_back(&plan, &facts.suspects, &mut changes, new_file.is_some())?;
-        gaps.extend(new_file.map(|file| {
+    let mut hidden =
+        Hidden { plan: &plan, versions: &rows, facts: &facts, elsewhere: Elsewhere::Gap };
+    if hidden.has_removals(&changes)? {
+        let files = whereabouts::other_files(database, &versions)?;
+        gaps.extend(files.new_database.map(|file| {
             format!(
                 "The loser made the database {file}, and may have moved rows there. Its deletes are listed, without SQL."
             )
         }));
+        if plan.gaps.is_empty() && gaps.is_empty() {
+            hidden.elsewhere =
+                if files.any_changed { Elsewhere::Files } else { Elsewhere::Nothing };
+        }
     }
-    facts.spread(&mut changes.conflicts)?;
+    hidden.spread(&mut changes)?;
     let transactions = Transactions {
         // A winner without the database gets no SQL.
         engine: winners_engine.unwrap_or(engine.as_ref()),
@@ -152,7 +158,7 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
         marks: &marks,
     };
     progress.begin("Trying the SQL", None);
-    gaps.extend(trial::try_all(&transactions, &mut changes, &facts, scratch)?);
+    gaps.extend(trial::try_all(&transactions, &mut changes, &hidden, scratch)?);
     gaps.extend(marks.gap());
     (versions.check)()?;
     progress.begin("Writing", Some("changes"));

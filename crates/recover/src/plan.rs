@@ -26,10 +26,10 @@ pub(crate) struct Compared<'a> {
     pub(crate) is_indexed: bool,
     /// The loser may have put its rows aside and begun again, so an update may be another row with the same key.
     pub(crate) may_be_remade: bool,
-    /// A row that the loser lacks may be somewhere that is not compared, so no delete gets SQL.
-    pub(crate) may_be_hidden: bool,
-    /// `AUTOINCREMENT` has given out its keys, so none comes twice.
+    /// `AUTOINCREMENT` or a sequence has given out its keys, so none comes twice.
     pub(crate) has_fresh_keys: bool,
+    /// Its key is a number that SQLite or the application may make by adding 1 to the highest.
+    pub(crate) reuses_keys: bool,
 }
 
 impl Compared<'_> {
@@ -165,18 +165,21 @@ impl<'a> Plan<'a> {
             let key = key.unwrap_or_else(|| (0..table.columns.len()).collect());
             let mut indexes = winner.indexes.iter().filter(|it| it.upkeep != Upkeep::Rebuild);
             let is_indexed = indexes.any(|it| it.may_be_made_from(table));
-            let has_fresh_keys = loser.last_rowid(table).is_some();
+            let sole_key = (key.len() == 1 && obstacle != Some(Conflict::NoKey))
+                .then(|| &table.columns[key[0]]);
+            let has_fresh_keys = loser.last_rowid(table).is_some()
+                || sole_key.is_some_and(|it| it.sequence.is_some());
+            let reuses_keys = sole_key.is_some() && !has_fresh_keys;
             tables.push(Compared {
                 table,
                 key,
                 obstacle,
                 is_indexed,
                 may_be_remade,
-                may_be_hidden: !loser.unlogged.is_empty(),
+                reuses_keys,
                 has_fresh_keys,
             });
         }
-        tables.iter_mut().for_each(|it| it.may_be_hidden |= !gaps.is_empty());
         let unlogged = versions.iter().flatten().flat_map(|it| &it.unlogged).map(Table::title);
         for title in BTreeSet::from_iter(unlogged) {
             gaps.push(format!(

@@ -1,7 +1,7 @@
 //! Keys that a side may have given to another row.
 //!
-//! Without `AUTOINCREMENT`, SQLite numbers a new row one above the highest. So a void of the last sale and
-//! a new sale look like an update, and the other side's payment for the first would go to the second.
+//! Without `AUTOINCREMENT`, SQLite numbers a new row one above the highest, and so may an application. A void of the last sale and
+//! a new sale then look like an update, and the other side's payment for the first would go to the second.
 //! An updated row is a *suspect* unless that side shows that it was never gone:
 //!
 //! - it has kept a higher row of that table unchanged, or
@@ -81,7 +81,7 @@ fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
     loop {
         let mut has_grown = false;
         for &(child, own, parent, to) in &links {
-            let is_key = plan.tables[parent].table.reuses_keys && plan.tables[parent].key == [to];
+            let is_key = plan.tables[parent].reuses_keys && plan.tables[parent].key == [to];
             let carried = carriers[parent].iter().filter(|it: &&(usize, usize)| it.0 == to);
             for origin in Vec::from_iter(carried.map(|it| it.1).chain(is_key.then_some(parent))) {
                 has_grown |= carriers[child].insert((own, origin));
@@ -101,8 +101,8 @@ impl Suspects {
             highest: HashMap::new(),
         };
         let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
-        if plan.has_base && plan.tables.iter().any(|it| it.table.reuses_keys) {
-            suspects.add_highest_updates(plan, versions, &parents)?;
+        if plan.has_base && plan.tables.iter().any(|it| it.reuses_keys) {
+            suspects.add_highest_updates(plan, versions)?;
         }
         if !suspects.sides.is_empty() {
             suspects.clear_by_witnesses(plan, versions)?;
@@ -119,15 +119,10 @@ impl Suspects {
         Ok(suspects)
     }
 
-    fn add_highest_updates(
-        &mut self,
-        plan: &Plan<'_>,
-        versions: &[Lines; 3],
-        parents: &BTreeSet<usize>,
-    ) -> Result<()> {
+    fn add_highest_updates(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
         let mut updated = vec![[Vec::new(), Vec::new()]; plan.tables.len()];
         Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
-            if base.is_empty() || !plan.tables[table].table.reuses_keys {
+            if base.is_empty() || !plan.tables[table].reuses_keys {
                 return Ok(());
             }
             for (row, updated) in sides.into_iter().zip(&mut updated[table]) {
@@ -145,9 +140,7 @@ impl Suspects {
                 let keys = sides[0].iter().map(|it| it.0).collect();
                 self.highest.insert(table, (plan.tables[table].key[0], keys));
             }
-            for (side, updates) in
-                sides.into_iter().enumerate().filter(|_| parents.contains(&table))
-            {
+            for (side, updates) in sides.into_iter().enumerate() {
                 let is_named = !naming_columns(&updates).is_empty();
                 let all = 0..updates.first().map_or(0, |it| it.1.len());
                 let kept = Vec::from_iter(all.filter(|&at| updates.iter().any(|it| it.1[at].1)));
@@ -196,6 +189,12 @@ impl Suspects {
             .get(&rows.table)
             .zip(rows.before.as_ref())
             .is_some_and(|((at, keys), row)| number(&row[*at]).is_some_and(|it| keys.contains(&it)))
+    }
+
+    /// It may be, and nothing speaks against that.
+    pub(crate) fn seems_to_overwrite(&self, rows: &Rows) -> bool {
+        let key = self.highest.get(&rows.table).zip(rows.before.as_ref());
+        key.and_then(|((at, _), row)| self.of(rows.table, &row[*at])).is_some_and(|it| it.1[0])
     }
 
     pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {

@@ -98,9 +98,6 @@ pub(crate) struct Table {
     /// The primary key comes first. Indexes on expressions or on some rows are left out.
     pub(crate) uniques: Vec<Vec<String>>,
     pub(crate) has_other_uniques: bool,
-    /// Its key is SQLite's rowid, without `AUTOINCREMENT`.
-    #[serde(default)]
-    pub(crate) reuses_keys: bool,
     /// It has a trigger or a rule that fires anyway, or a constraint that these fields do not describe.
     #[serde(default)]
     pub(crate) has_hidden_ties: bool,

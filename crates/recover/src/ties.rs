@@ -40,15 +40,13 @@ enum Topic {
     Reused,
     /// The winner has written for the row with this key, so the loser's other row must not take its place.
     Claimed,
-    /// It does not arrive under a new key, so it must not leave its old one.
-    NewKey,
     /// It does not leave its old key, so it must not arrive under a new one.
     OldKey,
     /// It does not leave its own table, so it must not arrive in another.
     Unmoved,
 }
 
-const CONFLICTS: [Conflict; 10] = [
+const CONFLICTS: [Conflict; 9] = [
     Conflict::ValueTaken,
     Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
@@ -56,7 +54,6 @@ const CONFLICTS: [Conflict; 10] = [
     Conflict::MaybeMoved,
     Conflict::KeyMaybeReused,
     Conflict::KeyMaybeReused,
-    Conflict::MaybeMoved,
     Conflict::MaybeMoved,
     Conflict::MaybeMoved,
 ];
@@ -119,7 +116,7 @@ struct TableTies {
     provides: Vec<Holder>,
     needs: Vec<Holder>,
     moves: Moves,
-    /// The column of its key, if the database gives that out again.
+    /// The column of its key, if that may be given out again.
     reusable_key: Option<usize>,
 }
 
@@ -171,7 +168,7 @@ impl Ties {
             let is_integer =
                 |&at: &usize| compared.table.columns[at].kind.to_lowercase().contains("int");
             let has_one_spelling = compared.key.iter().all(is_integer);
-            ties.reusable_key = compared.table.reuses_keys.then(|| compared.key[0]);
+            ties.reusable_key = compared.reuses_keys.then(|| compared.key[0]);
             ties.provides = sets
                 .filter(|it| {
                     it.columns != compared.key || !has_one_spelling || referred_to.contains(&it.set)
@@ -237,13 +234,9 @@ impl Ties {
                     add(Topic::Unmoved, &arrival, DEPENDANT, change)?;
                 }
             }
-            let [own_end, other_end] = match rows.after {
-                Some(_) => [Topic::NewKey, Topic::OldKey],
-                None => [Topic::OldKey, Topic::NewKey],
-            };
+            let role = if rows.after.is_some() { DEPENDANT } else { CAUSE };
             for contents in ties.moves.within(rows).map(held) {
-                add(own_end, &contents, CAUSE, change)?;
-                add(other_end, &contents, DEPENDANT, change)?;
+                add(Topic::OldKey, &contents, role, change)?;
             }
             let own = rows.before.iter().chain(&rows.after);
             for parent in own.flat_map(|it| self.suspects.referred_to_by(table, it)) {

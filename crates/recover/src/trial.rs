@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow};
 
 use crate::change::{Changes, Conflict};
 use crate::engine::{Fault, Purpose, Scope};
+use crate::hidden::Hidden;
 use crate::scratch::{ADVICE, Scratch};
-use crate::ties::Facts;
 use crate::transaction::Transactions;
 
 /// Each round but the last holds back changes, which may leave others without what they need.
@@ -17,7 +17,7 @@ const MOST_ROUNDS: usize = 8;
 pub(crate) fn try_all(
     transactions: &Transactions<'_>,
     changes: &mut Changes,
-    facts: &Facts,
+    hidden: &Hidden<'_>,
     scratch: &Scratch,
 ) -> Result<Vec<String>> {
     let mut gaps = Vec::new();
@@ -48,7 +48,7 @@ pub(crate) fn try_all(
         if is_clean {
             break;
         }
-        facts.spread(&mut changes.conflicts)?;
+        hidden.spread(changes)?;
     }
     Ok(gaps)
 }

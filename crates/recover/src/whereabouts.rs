@@ -2,11 +2,12 @@
 
 use std::fs::{DirEntry, File, Metadata};
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::value::printable;
 use crate::{Database, Versions, files, sandbox};
@@ -100,17 +101,61 @@ impl Whereabouts {
     }
 }
 
-/// A SQLite database that the loser made anywhere in its version, to which it may have moved rows.
-pub(crate) fn new_database(database: &Database, versions: &Versions<'_>) -> Result<Option<String>> {
-    let (Database::Sqlite(_), Some(base)) = (database, versions.base) else { return Ok(None) };
-    let is_new_database = |entry: &DirEntry| {
-        let (path, own, mut start) = (entry.path(), identity(&entry.metadata()?), Vec::new());
-        let old = files::look(&base.join(path.strip_prefix(versions.loser)?))?;
-        if old.is_none_or(|it| versions.share_inodes && identity(&it) != own) {
-            File::open(path)?.take(16).read_to_end(&mut start)?;
+/// What the loser wrote on this file system beside the database, and so may have moved rows to.
+#[derive(Default)]
+pub(crate) struct OtherFiles {
+    pub(crate) any_changed: bool,
+    /// Only beside a SQLite database.
+    pub(crate) new_database: Option<String>,
+}
+
+/// Whether the database's own program writes this file. Its path is from the top of the version.
+fn is_part_of(database: &Database, file: &Path) -> bool {
+    let own = database.path().components().filter(|it| matches!(it, Component::Normal(_)));
+    let own = PathBuf::from_iter(own);
+    match database {
+        Database::Sqlite(_) => {
+            let ending = file.as_os_str().as_bytes().strip_prefix(own.as_os_str().as_bytes());
+            matches!(ending, Some(b"" | b"-wal" | b"-shm" | b"-journal"))
         }
-        Ok(start == b"SQLite format 3\0")
+        Database::Postgres(..) => {
+            let top = file.strip_prefix(own).ok().and_then(|it| it.iter().next()?.to_str());
+            top.is_some_and(|top| {
+                ["base", "global", "log", "current_logfiles", "PG_VERSION"].contains(&top)
+                    || ["pg_", "postmaster.", "postgresql."].iter().any(|it| top.starts_with(it))
+            })
+        }
+    }
+}
+
+pub(crate) fn other_files(database: &Database, versions: &Versions<'_>) -> Result<OtherFiles> {
+    let Some(base) = versions.base else { return Ok(OtherFiles::default()) };
+    let is_same_file =
+        |old: &Metadata, new: &Metadata| !versions.share_inodes || identity(old) == identity(new);
+    let state = |it: &Metadata| {
+        let changed = versions.share_inodes.then(|| (it.ctime(), it.ctime_nsec()));
+        (it.len(), it.mtime(), it.mtime_nsec(), changed)
     };
-    let found = files::search(versions.loser, &is_new_database)?;
-    Ok(found.first().and_then(|it| it.strip_prefix(versions.loser).ok()).map(shown))
+    let has_changed = |entry: &DirEntry| {
+        let (path, new) = (entry.path(), entry.metadata()?);
+        let inside = path.strip_prefix(versions.loser)?;
+        let old = files::look(&base.join(inside))?;
+        let is_kept = old.is_some_and(|old| is_same_file(&old, &new) && state(&old) == state(&new));
+        Ok(new.len() > 0 && !is_kept && !is_part_of(database, inside))
+    };
+    let changed = files::search(versions.loser, &has_changed)?;
+    // The other databases of a cluster are not compared, so nothing shows that they are unchanged.
+    let any_changed = !changed.is_empty() || matches!(database, Database::Postgres(_, Some(_)));
+    for path in changed.iter().filter(|_| matches!(database, Database::Sqlite(_))) {
+        let (inside, new, mut start) =
+            (path.strip_prefix(versions.loser)?, path.symlink_metadata()?, Vec::new());
+        if files::look(&base.join(inside))?.is_none_or(|old| !is_same_file(&old, &new)) {
+            let read = File::open(path).and_then(|it| it.take(16).read_to_end(&mut start));
+            read.with_context(|| format!("cannot read {}", path.display()))?;
+        }
+        if start == b"SQLite format 3\0" {
+            return Ok(OtherFiles { any_changed, new_database: Some(shown(inside)) });
+        }
+    }
+    Ok(OtherFiles { any_changed, new_database: None })
 }

@@ -195,13 +195,13 @@ const WINNER: &str =
 fn lists_and_applies_once(split: &Split) {
     assert!(split.recover().gaps.is_empty());
     let expected = [
-        "payments delete 1",
+        "payments delete 1 maybe_moved",
         "payments insert 2 parent_in_conflict",
         "payments insert 3 parent_in_conflict",
         "payments insert 4",
         "payments insert 5 parent_in_conflict",
         "payments delete 8 parent_in_conflict",
-        "sales delete 1",
+        "sales delete 1 maybe_moved",
         "sales update 2",
         "sales update 3 changed_by_both",
         "sales update 4 same_on_winner",
@@ -227,11 +227,6 @@ fn lists_and_applies_once(split: &Split) {
             "no longer",
         ),
         (
-            "INSERT INTO payments VALUES (50, 1);",
-            "DELETE FROM payments WHERE id = 50;",
-            "foreign key",
-        ),
-        (
             "INSERT INTO sales VALUES (22, 'a', 1);",
             "DELETE FROM sales WHERE id = 22;",
             "constraint",
@@ -246,9 +241,40 @@ fn lists_and_applies_once(split: &Split) {
     }
     live.sql(&sql);
     assert_mentions(&live.try_sql(&sql).unwrap_err(), "no longer as expected");
-    let expected = "2|r2|6 3|r3|7 4|r4|6 7|r7|5 8|r8|7 9|r10|5 10|r9|5 11|r11|7 12|r12|5 \
-        20|a20|2 22|b22|1 30|both|2 4|22 8|8 9|7";
+    let expected = "1|r1|5 2|r2|6 3|r3|7 4|r4|6 7|r7|5 8|r8|7 9|r10|5 10|r9|5 11|r11|7 12|r12|5 \
+        20|a20|2 22|b22|1 30|both|2 1|1 4|22 8|8 9|7";
     assert_eq!(all().replace('\n', " "), expected);
+}
+
+#[test]
+fn a_void_goes_in_if_all_else_does_and_nothing_has_come_to_refer_to_it() {
+    for split in [Split::sqlite, Split::postgres] {
+        let same = "UPDATE sales SET fare = 6 WHERE id = 4;";
+        let loser = format!(
+            "DELETE FROM payments WHERE id = 1; DELETE FROM sales WHERE id IN (1, 7); {same}
+            INSERT INTO sales VALUES (22, 'b22', 1);"
+        );
+        let split = split(DEPOT, &loser, &format!("{same} INSERT INTO payments VALUES (9, 7);"));
+        split.recover();
+        let expected = [
+            "payments delete 1",
+            "sales delete 1",
+            "sales update 4 same_on_winner",
+            "sales delete 7 still_referred_to",
+            "sales insert 22",
+        ];
+        assert_eq!(split.list(), expected);
+        let (live, sql) = (split.open("winner"), split.read("changes.sql"));
+        let all = || {
+            live.sql("SELECT id FROM sales WHERE id IN (1, 7, 22) ORDER BY id; SELECT id FROM payments ORDER BY id;")
+        };
+        live.sql("INSERT INTO payments VALUES (50, 1);");
+        assert_mentions(&live.try_sql(&sql).unwrap_err(), "foreign key");
+        assert_eq!(all(), "1\n7\n1\n8\n9\n50");
+        live.sql("DELETE FROM payments WHERE id = 50;");
+        live.sql(&sql);
+        assert_eq!(all(), "7\n22\n8\n9");
+    }
 }
 
 #[test]
@@ -444,7 +470,7 @@ fn postgres_sql_neither_applies_twice_nor_fires_a_trigger_nor_pays_for_the_winne
 
 const SEATS: &str = "CREATE TABLE seats (id int PRIMARY KEY, seat int, is_live int);
     CREATE UNIQUE INDEX once ON seats (seat) WHERE is_live = 1;
-    INSERT INTO seats VALUES (1, 1, 0), (2, 1, 1);";
+    INSERT INTO seats VALUES (1, 1, 0), (2, 1, 1), (3, 2, 0);";
 const SWAP: &str = "UPDATE seats SET is_live = 0; UPDATE seats SET is_live = 1 WHERE id = 1;";
 
 /// U224 and U225.
@@ -616,13 +642,16 @@ fn the_sql_keeps_a_full_text_index_up_to_date() {
     assert_eq!(live.sql("SELECT rowid FROM words('york');"), "1", "the index is stale");
 }
 
-/// Its rowids differ between the sides, and the loser's sale `both` is in conflict.
+/// Its rowids differ between the sides.
 const PLACES: [&str; 3] = [
     "INSERT INTO sales VALUES ('old', 'r1', 'york', 1), ('gone', 'r2', 'hull', 2), ('kept', 'r3', 'bath', 3);",
     "UPDATE sales SET place = 'leeds', mile = 4 WHERE id = 'old'; DELETE FROM sales WHERE id = 'gone';
-    INSERT INTO sales VALUES ('new', 'r4', 'york', 5), ('both', 'r5', 'ely', 6);",
+    INSERT INTO sales VALUES ('new', 'r4', 'york', 5);",
     "INSERT INTO sales VALUES ('won', 'r5', 'hull', 7);",
 ];
+
+/// A sale of the loser's that is in conflict.
+const BOTH: &str = "INSERT INTO sales VALUES ('both', 'r5', 'ely', 6);";
 
 fn split_beside(index: &str, more_of_the_loser: &str) -> Split {
     let tables = "CREATE TABLE sales (id TEXT PRIMARY KEY, receipt UNIQUE, place, mile);
@@ -683,6 +712,8 @@ fn every_kind_of_full_text_index_finds_just_the_rows_that_the_sql_leaves() {
         );
         let found = places_found(&split_beside(&index, ""));
         assert_eq!(found, "york=new hull=won bath=kept leeds=old ely=", "{module}");
+        let found = places_found(&split_beside(&index, BOTH));
+        assert_eq!(found, "york=new hull=gone,won bath=kept leeds=old ely=", "{module}");
     }
 }
 
@@ -713,16 +744,18 @@ fn an_index_of_some_rows_gets_no_others() {
 #[test]
 fn an_r_tree_follows_the_rows_that_its_triggers_put_there() {
     let triggers = triggers("INSERT INTO words VALUES (new.rowid, new.mile, new.mile)", REMOVE);
-    let split = split_beside(
-        &format!("CREATE VIRTUAL TABLE words USING rtree_i32(number, low, high); {triggers}"),
-        "UPDATE sales SET receipt = 'r9' WHERE id = 'kept';",
-    );
-    split.recover();
-    assert!(split.list().contains(&"sales update kept index".into()));
-    let live = split.open("winner");
-    live.sql(&split.read("changes.sql"));
-    let query = "SELECT id || low FROM words LEFT JOIN sales ON sales.rowid = number ORDER BY low; SELECT rtreecheck('words');";
-    assert_eq!(live.sql(query), "kept3\nold4\nnew5\nwon7\nok");
+    let index =
+        format!("CREATE VIRTUAL TABLE words USING rtree_i32(number, low, high); {triggers}");
+    let held = format!("{BOTH} UPDATE sales SET receipt = 'r9' WHERE id = 'kept';");
+    for (more, gone) in [("", ""), (held.as_str(), "gone2\n")] {
+        let split = split_beside(&index, more);
+        split.recover();
+        assert_eq!(split.list().contains(&"sales update kept index".into()), !more.is_empty());
+        let live = split.open("winner");
+        live.sql(&split.read("changes.sql"));
+        let query = "SELECT id || low FROM words LEFT JOIN sales ON sales.rowid = number ORDER BY low; SELECT rtreecheck('words');";
+        assert_eq!(live.sql(query), format!("{gone}kept3\nold4\nnew5\nwon7\nok"));
+    }
 }
 
 /// U226.
@@ -942,9 +975,9 @@ fn a_row_stays_unless_it_arrives_where_the_loser_moved_it() {
             0,
             &[
                 "kept insert 1 key_used_by_both",
-                "kept insert 2",
+                "kept insert 2 maybe_moved",
                 "sales delete 1 maybe_moved",
-                "sales delete 2",
+                "sales delete 2 maybe_moved",
             ],
         ),
     ];
@@ -1243,13 +1276,21 @@ fn what_sqlite_refuses_is_a_conflict_and_the_rest_goes_in() {
     );
     assert!(split.recover().gaps.is_empty());
     let expected = [
-        "customers delete b still_referred_to",
-        "customers delete c",
+        "customers delete b maybe_moved",
+        "customers delete c maybe_moved",
         "sales insert 2 parent_in_conflict",
         "sales insert 3 refused",
         "sales insert 4",
     ];
     assert_eq!(split.list(), expected);
+    let first = split.read("changes.sql").replace("COMMIT;", "ROLLBACK;");
+    split.open("winner").sql(&first);
+    split.open("loser").sql("DELETE FROM sales WHERE id IN (2, 3);");
+    split.recover();
+    assert_eq!(
+        split.list(),
+        ["customers delete b still_referred_to", "customers delete c", "sales insert 4"]
+    );
     split.open("winner").sql(&split.read("changes.sql"));
 }
 
@@ -1319,17 +1360,35 @@ fn postgres_checks_tables_whose_names_and_keys_are_like_its_own() {
     .assert_applies_exactly("SELECT * FROM point; SELECT * FROM line ORDER BY part;");
 }
 
-/// Q26, still open: only SQLite's own rowids are suspected.
-#[test]
-#[should_panic(expected = "the payment is booked on another sale")]
-fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number() {
-    let split = Split::sqlite(
-        "CREATE TABLE sales (id INT PRIMARY KEY, place); INSERT INTO sales VALUES (1, 'hull'), (2, 'york');
-        CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT REFERENCES sales);",
-        "INSERT INTO paid VALUES ('for york', 2);",
-        "DELETE FROM sales WHERE id = 2; INSERT INTO sales SELECT max(id) + 1, 'leeds' FROM sales;",
+fn assert_a_payment_stays_with_its_sale(
+    split: fn(&str, &str, &str) -> Split,
+    kind: &str,
+    [first, last]: [&str; 2],
+) {
+    let split = split(
+        &format!(
+            "CREATE TABLE sales (id {kind} PRIMARY KEY, place text); INSERT INTO sales VALUES ({first}, 'hull'), ({last}, 'york');
+            CREATE TABLE paid (id text PRIMARY KEY, sale {kind} REFERENCES sales);"
+        ),
+        &format!("INSERT INTO paid VALUES ('for york', {last});"),
+        &format!("DELETE FROM sales WHERE id = {last}; INSERT INTO sales VALUES ({last}, 'leeds');"),
     );
     assert_eq!(split.recover().conflicts, 1, "the payment is booked on another sale");
+}
+
+/// Q26.
+#[test]
+fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number() {
+    for split in [Split::sqlite, Split::postgres] {
+        assert_a_payment_stays_with_its_sale(split, "int", ["1", "2"]);
+    }
+}
+
+/// Q26, still open: only a key that is one whole number is suspected.
+#[test]
+#[should_panic(expected = "the payment is booked on another sale")]
+fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name() {
+    assert_a_payment_stays_with_its_sale(Split::sqlite, "text", ["'T1'", "'T2'"]);
 }
 
 /// Q220.
@@ -1368,7 +1427,7 @@ fn a_gap_does_not_double_a_sale_that_was_amended() {
         CREATE TABLE log (what); INSERT INTO lines VALUES ('l1', 's', 'tea', 200);";
     let amend = "DELETE FROM lines; INSERT INTO lines VALUES ('l2', 's', 'bun', 350), ('l3', 't', 'jam', 1);";
     for (gap, lines) in [
-        ("INSERT INTO log VALUES ('amended');", "l2\nl3"),
+        ("INSERT INTO log VALUES ('amended');", "l1\nl3"),
         ("INSERT INTO log VALUES ('l1 was tea for 200');", "l1\nl3"),
         ("CREATE TABLE made (id PRIMARY KEY);", "l1\nl3"),
     ] {
@@ -1489,7 +1548,7 @@ fn a_row_that_got_another_key_or_whose_rowid_was_reused_stays_unless_it_arrives(
     );
     split.recover();
     let sql = split.read("changes.sql") + "SELECT * FROM seats ORDER BY seat; SELECT * FROM sales;";
-    assert_eq!(split.open("winner").sql(&sql), "1|Ann\n2|Ann\n4|Bob\n6|Cy\n1|T1");
+    assert_eq!(split.open("winner").sql(&sql), "1|Ann\n2|Ann\n3|Cy\n4|Bob\n1|T1");
 }
 
 /// Q229.
@@ -1531,17 +1590,43 @@ fn a_row_that_stays_in_its_table_does_not_arrive_in_another() {
     assert_eq!(split.list(), ["kept insert 1 maybe_moved", "sales delete 1 maybe_moved"]);
 }
 
-/// Q220, still open: only SQLite files count as archives.
+/// Q220.
 #[test]
-#[should_panic(expected = "the exported sale is deleted")]
 fn a_sale_that_the_loser_exported_to_a_text_file_stays() {
+    for split in [Split::sqlite, Split::postgres] {
+        let split = split(
+            "CREATE TABLE sales (id int PRIMARY KEY, day int); INSERT INTO sales VALUES (1, 1), (2, 1);",
+            "DELETE FROM sales; INSERT INTO sales VALUES (1, 2);",
+            "",
+        );
+        let [old, new] = ["base/days.csv", "loser/days.csv"].map(|it| split.path(it));
+        fs::write(&old, "0,0\n").unwrap();
+        run(Command::new("cp").arg("-a").args([&old, &new]), b"").unwrap();
+        assert_eq!(split.recover().conflicts, 0);
+        fs::write(&new, "0,0\n1,1\n2,1\n").unwrap();
+        for _whether_the_base_has_it in 0..2 {
+            assert!(split.recover().gaps.is_empty());
+            assert_eq!(split.list(), ["sales update 1 maybe_moved", "sales delete 2 maybe_moved"]);
+            let _gone = fs::remove_file(&old);
+        }
+    }
+}
+
+/// Q220.
+#[test]
+fn a_void_that_waits_keeps_out_only_the_rows_that_may_stand_for_it() {
     let split = Split::sqlite(
-        "CREATE TABLE sales (id TEXT PRIMARY KEY, day); INSERT INTO sales VALUES ('old', 1);",
-        "DELETE FROM sales;",
+        "CREATE TABLE sales (ticket TEXT PRIMARY KEY, till, fare, time); CREATE TABLE refunds (id INT PRIMARY KEY, why);
+        INSERT INTO sales SELECT 'T' || value, 'north', 5, value FROM generate_series(1, 40);",
+        "DELETE FROM sales WHERE ticket = 'T7'; INSERT INTO refunds VALUES (1, 'T7'); INSERT INTO sales VALUES ('new', 'north', 5, 41);",
         "",
     );
-    fs::write(split.path("loser/day-1.csv"), "old,1\n").unwrap();
-    assert_eq!(split.recover().conflicts, 1, "the exported sale is deleted");
+    fs::write(split.path("loser/till.log"), "voided").unwrap();
+    split.recover();
+    assert_eq!(
+        split.list(),
+        ["refunds insert 1 maybe_moved", "sales delete T7 maybe_moved", "sales insert new"]
+    );
 }
 
 /// Q270.
@@ -1575,9 +1660,8 @@ fn a_booking_that_got_another_seat_and_a_new_time_stays_unless_it_arrives() {
     assert_a_moved_booking_stays("train, seat");
 }
 
-/// Q271, still open: with a key of one column, all other columns must be equal.
+/// Q271.
 #[test]
-#[should_panic(expected = "the booking is deleted")]
 fn a_booking_that_got_a_whole_new_key_and_a_new_time_stays_unless_it_arrives() {
     assert_a_moved_booking_stays("seat");
 }
@@ -1600,9 +1684,8 @@ fn a_sale_stays_if_an_archive_with_most_of_its_columns_does_not_get_it() {
     assert_an_archived_sale_stays("passenger, pence");
 }
 
-/// Q272, still open: columns are matched by name.
+/// Q272.
 #[test]
-#[should_panic(expected = "the sale is in neither table")]
 fn a_sale_stays_if_an_archive_with_other_names_for_its_columns_does_not_get_it() {
     assert_an_archived_sale_stays("who, amount");
 }

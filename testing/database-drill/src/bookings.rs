@@ -83,12 +83,35 @@ impl Books {
     }
 }
 
+/// The rows that a side updated, above the last of their table that it kept unchanged.
+fn maybe_reused(base: &Books, side: &Books) -> BTreeSet<Key> {
+    let highest = TABLES.into_iter().flat_map(|table| {
+        let rows = base.rows.iter().rev().filter(move |it| it.0.0 == table);
+        rows.take_while(|(key, row)| side.rows.get(key) != Some(row)).map(|it| *it.0)
+    });
+    highest.filter(|it| side.rows.contains_key(it)).collect()
+}
+
 /// The entries that `changes.json` must have, and the winner's rows once the SQL has been applied.
 pub(crate) fn expect(base: &Books, loser: &Books, winner: &Books) -> (Vec<Value>, Books) {
     let keys = base.rows.keys().chain(loser.rows.keys()).copied();
     let changed = BTreeSet::from_iter(keys.filter(|it| base.rows.get(it) != loser.rows.get(it)));
     let is_winners = |it: &Key| base.rows.get(it) != winner.rows.get(it);
     let mut held = BTreeSet::from_iter(changed.iter().copied().filter(is_winners));
+    let reused = [loser, winner].map(|side| maybe_reused(base, side));
+    let is_for_a_reused_key = |key: &Key| {
+        let row = loser.rows.get(key).or(base.rows.get(key));
+        row.and_then(|it| it.booking).map(|it| (BOOKINGS, it)).is_some_and(|it| {
+            let kept = base.rows.iter().filter(|(key, row)| {
+                row.booking == Some(it.1) && winner.rows.get(key) == Some(row)
+            });
+            reused[0].contains(&it) || (reused[1].contains(&it) && kept.count() < 10)
+        })
+    };
+    // The loser has written to the other database too, so no row may go, or be replaced.
+    held.extend(changed.iter().filter(|it| {
+        !loser.rows.contains_key(it) || reused[0].contains(it) || is_for_a_reused_key(it)
+    }));
     let merged = loop {
         let mut merged = winner.clone();
         for key in changed.difference(&held) {
@@ -102,11 +125,6 @@ pub(crate) fn expect(base: &Books, loser: &Books, winner: &Books) -> (Vec<Value>
                 !merged.rows.contains_key(&it)
                     || (held.contains(&it) && !base.rows.contains_key(&it))
             }),
-            // A booking goes with all its payments, or none goes.
-            (Some(row), None) => match parent(row) {
-                Some(it) => merged.rows.contains_key(&it),
-                None => merged.rows.values().any(|it| parent(it) == Some(**key)),
-            },
             _ => false,
         };
         let Some(&next) = changed.difference(&held).find(is_tied) else { break merged };

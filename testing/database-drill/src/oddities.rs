@@ -28,7 +28,7 @@ const POSTGRES: Oddities = Oddities {
         CREATE TABLE tuesday PARTITION OF days FOR VALUES IN (2); INSERT INTO days VALUES (2);",
     query: "SET search_path = odd; INSERT INTO passes VALUES ('T' || nextval('numbers'));
         SELECT (SELECT count(*) FROM passes), (SELECT string_agg(id, ',' ORDER BY id) FROM seats), (SELECT sum(id) FROM customers)",
-    expected: "4|free,won|1\n",
+    expected: "4|free,won|3\n",
 };
 
 /// A rowid that the winner gives out again, and foreign keys that are declared but off.

@@ -108,14 +108,6 @@ pub(super) fn describe(sqlite: &Sqlite, catalogue: &mut Catalogue) -> Result<()>
         let entry: Entry = serde_json::from_str(&line)?;
         schema.push(Entry { words: words(&entry.sql), ..entry });
     }
-    // Only a table's text shows this.
-    for entry in schema.iter().filter(|it| it.words.iter().any(|word| word == "autoincrement")) {
-        let tables = catalogue
-            .tables
-            .iter_mut()
-            .filter(|it| entry.kind == "table" && it.name.table == entry.name);
-        tables.for_each(|it| it.reuses_keys = false);
-    }
     for entry in schema.iter().filter(|it| it.is_virtual()) {
         Virtual { sqlite, schema: &schema, entry }.add_to(catalogue)?;
     }

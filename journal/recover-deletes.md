@@ -1,0 +1,36 @@
+# `recover` deletes only if it brings everything else
+
+## The problem
+
+A row that the loser lacks was voided, or moved. `recover` sought the place that it had moved to: by the columns' names, by half its words, and by the first bytes of new files.
+Testers found a place that it missed after each fix: [Q220](bugs/Q220-an-archive-in-another-folder.md), [Q271](bugs/Q271-a-moved-booking-with-a-new-time.md), [Q272](bugs/Q272-an-archive-with-other-columns.md),
+[Q273](bugs/Q273-json-with-times-hides-a-moved-sale.md) and [Q274](bugs/Q274-an-unlogged-outbox.md). Each time, the SQL deleted a sale because nothing showed a move.
+
+## The options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Never delete | It also holds the voids of a cut in which nothing else is wrong |
+| Seek a row's own values in conflicts and in changed files | It would keep most voids in the SQL. But it misses sums, encoded rows and compressed files, and a small number is found everywhere |
+| **Delete only if nothing that the loser wrote stays behind** | Chosen. On the volume, a row can only have gone to a change that gets SQL, one that gets none, a gap or another file. The last three are known without a search |
+
+An update that [may be a new row with an old number](bugs/Q26-a-payment-goes-to-another-sale.md) counts as a delete.
+
+## A sale that would be there twice
+
+If an amended sale's old line stays, its new line must wait. No rule for that is exact, short of holding back every new row.
+A new row waited if it had a parent or half the values of one that stays. Now that deletes wait so often, one void would keep out all the sales of its till.
+So it waits only if it has all that row's contents, or a value of it that at most 32 of the loser's rows have.
+
+## The cost
+
+- If both sides have sold with one series of numbers, or the application logs to the volume, all the loser's deletes are conflicts. The operator enters the voids by hand, and a purge is left to its next run.
+- So is an update of a numbered table's last rows, such as a counter that nothing refers to.
+- An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no rare value with the row that it replaces, such as its JSON in an archive.
+- One more pass over the rows if a delete waits, and a hash in memory for each value of those rows. The time was not measured.
+
+## What is left
+
+Without a gap, an overwritten row still goes in if the signs of Q26 wrongly clear it, or if its key is no whole number.
