@@ -5,6 +5,7 @@
 //! sent/data/NAME/SHA256.zst      its packs, their sums, its Layer, and pieces of files
 //! sent/data/NAME.claims/N.json.zst   which node sends it, if that has changed or is slow; no reader needs them
 //! sent/backups/NAME.json.zst     its Record: the backup is whole
+//! sent/data/NAME.claims/whole.json.zst   its receipt: the record was there; a prune deletes it once the ledger says that
 //! kept/backups/NAME.N.json.zst   by `prune`: edition N of the same backup, on another base; the highest counts
 //! kept/data/NAME.N.WORD/SHA256.zst   by `prune`: a merged layer for that edition, from one try
 //! kept/data/SHA256.zst           the same, by a `prune` that kept no ledger
@@ -190,6 +191,11 @@ pub(crate) fn record_key(name: &str, edition: u64) -> String {
         0 => format!("{SENT_RECORDS}/{name}{JSON}"),
         _ => format!("{KEPT_RECORDS}/{name}.{edition:06}{JSON}"),
     }
+}
+
+/// It lies among the claims, which every build's prune deletes with their backup.
+pub(crate) fn receipt_key(name: &str) -> String {
+    format!("{SENT_DATA}/{name}{CLAIMS}/whole{JSON}")
 }
 
 pub(crate) fn mark_key(name: &str) -> String {

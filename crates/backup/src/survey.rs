@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anyhow::{Result, bail};
 
 use crate::catalogue::Catalogue;
-use crate::format::{BEGUN, SENT_RECORDS, number_of, owner, subject};
+use crate::format::{BEGUN, SENT_RECORDS, number_of, owner, receipt_key, record_key, subject};
 use crate::in_parallel;
 use crate::objects::starts_with;
 use crate::store::{Damaged, Object, SENT, SENT_DATA, Store};
@@ -14,7 +14,7 @@ pub struct Survey {
     pub catalogue: Catalogue,
     /// Listed before the catalogue, which therefore has the plan or the record of each.
     pub(crate) objects: Vec<Object>,
-    /// Backups of which there is data, and nothing else. Any other may be their base.
+    /// Backups without a record that have a receipt, or data and no plan. Any other may be their base.
     pub unexplained: BTreeMap<String, Damaged>,
     /// Backups that were pruned before there was a ledger, and of which others still use objects.
     pub(crate) formerly_pruned: BTreeSet<String>,
@@ -32,12 +32,15 @@ impl Survey {
                 folders.entry(name).or_default().push(object);
             }
         }
+        let lacks_record = |name: &str| {
+            let is_whole =
+                catalogue.all.contains_key(name) || catalogue.unreadable.contains_key(name);
+            !is_whole && !catalogue.is_pruned(name)
+        };
         folders.retain(|&name, _| {
             let is_planned =
                 catalogue.begun.contains_key(name) || catalogue.given_up.contains(name);
-            let is_whole =
-                catalogue.all.contains_key(name) || catalogue.unreadable.contains_key(name);
-            !is_planned && !is_whole && !catalogue.is_pruned(name)
+            !is_planned && lacks_record(name)
         });
         let mut formerly_pruned = BTreeSet::new();
         if !catalogue.ledger.is_complete && !folders.is_empty() {
@@ -53,7 +56,12 @@ impl Survey {
         let unexplained = folders.into_keys().filter(|it| !formerly_pruned.contains(*it));
         let describe =
             |it| Damaged(format!("{SENT_DATA}/{it} has data, but its record is missing"));
-        let unexplained = unexplained.map(|it| (it.to_owned(), describe(it))).collect();
+        let receipts = objects.iter().filter_map(|it| {
+            owner(&it.key).map(|it| it.0).filter(|name| receipt_key(name) == it.key)
+        });
+        let lost = receipts.filter(|it| lacks_record(it));
+        let lost = lost.map(|it| (it.to_owned(), Damaged::missing(&record_key(it, 0))));
+        let unexplained = lost.chain(unexplained.map(|it| (it.to_owned(), describe(it)))).collect();
 
         let mut doubtful = BTreeSet::new();
         for name in &catalogue.given_up {

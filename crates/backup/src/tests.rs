@@ -351,8 +351,8 @@ fn a_depot_that_reads_the_records_across_a_prune_sees_no_damage() {
 fn each_damaged_or_missing_object_is_found_and_none_restores_wrongly_or_lets_a_prune_go_on() {
     let start = World::line([1, 2, 3]);
     let keys = Vec::from_iter(start.objects.lock().unwrap().keys().cloned());
-    for (key, is_missing) in
-        keys.iter().filter(|it| !it.contains("begun")).flat_map(|it| [(it, true), (it, false)])
+    let is_needed = |it: &&String| !it.contains("begun") && !it.contains(".claims/");
+    for (key, is_missing) in keys.iter().filter(is_needed).flat_map(|it| [(it, true), (it, false)])
     {
         let world = start.fork();
         let mut bytes = world.objects.lock().unwrap().remove(key).unwrap();
@@ -361,9 +361,7 @@ fn each_damaged_or_missing_object_is_found_and_none_restores_wrongly_or_lets_a_p
             world.objects.lock().unwrap().insert(key.clone(), bytes);
         }
         let (catalogue, faults) = (world.catalogue(), world.faults());
-        // Without its record, the last one is a backup that has yet to be finished.
-        let is_unfinished = catalogue.unfinished().any(|it| it.name == "000003-x");
-        assert!(is_unfinished || faults.values().any(|it| it.0.contains(key)), "{key}: {faults:?}");
+        assert!(faults.values().any(|it| it.0.contains(key)), "{key}: {faults:?}");
         for (name, image) in &world.images {
             match world.restore(name) {
                 Ok(restored) => assert_eq!(restored, *image),

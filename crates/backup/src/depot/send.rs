@@ -8,7 +8,9 @@ use super::changes::{Comparison, Named, UnusableBase};
 use super::claim::Activity;
 use super::source::{Found, Source};
 use crate::catalogue::Catalogue;
-use crate::format::{self, BLOCK, Digest, File, Kind, Layer, Plan, Record, plan_key, record_key};
+use crate::format::{
+    self, BLOCK, Digest, File, Kind, Layer, Plan, Record, plan_key, receipt_key, record_key,
+};
 use crate::objects::PIECE_BYTES;
 use crate::packer::write_layer;
 use crate::read;
@@ -90,6 +92,8 @@ pub(crate) fn finish(
     let Some(whole) = now.get(&plan.name) else { bail!(Removed) };
     // The other node may be able to read more of a copy.
     ensure!(is_ours || plan.kind == Kind::Copy || whole.digest == digest, Damaged::contents(&key));
+    // Without it, a record that goes missing would look like a sender that was killed just before it.
+    let _is_new = store.create(&receipt_key(&plan.name), &format::compress(b"{}")?)?;
     Ok(whole.clone())
 }
 

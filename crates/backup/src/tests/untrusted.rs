@@ -3,7 +3,7 @@
 use twinvol_history::{GenerationId, WriteNumber};
 
 use super::*;
-use crate::format::{Record, compress, record_key};
+use crate::format::{Record, compress, receipt_key, record_key};
 
 /// It answers for the store, where it has another answer than that.
 struct Meddling<F>(Memory, F);
@@ -286,6 +286,7 @@ fn a_plan_that_is_given_up_with_all_of_its_data_stays_for_three_days() {
     let (mut world, mut rng) = (World::line([1, 2, 3]), Rng::with_seed(1));
     let key = record_key("000003-x", 0);
     let record = world.take(&key);
+    world.take(&receipt_key("000003-x"));
     let plan =
         Plan { gives_up: vec!["000003-x".into()], ..world.plan(Some("000002-x"), 4, &mut rng) };
     assert!(world.begin(&plan));
@@ -366,6 +367,7 @@ fn a_copy_that_is_given_up_with_all_of_its_data_stays() {
     }
     let key = record_key(&copy.name, 0);
     let record = world.take(&key);
+    world.take(&receipt_key(&copy.name));
     [10, 100]
         .into_iter()
         .for_each(|today| _ = prune(&world.dated(today, |it| it), &keep("1")).unwrap());
@@ -533,13 +535,28 @@ fn a_backup_stays_if_an_earlier_builds_edition_follows_it_across_an_import() {
     assert_eq!(world.names(), ["000001-x", "000003-x"]);
 }
 
-/// Q234, which is open: a sender that is killed before its record leaves the same.
+/// Q234.
 #[test]
-#[should_panic(expected = "check passes")]
 fn a_missing_record_that_nothing_names_and_no_prune_has_seen_fails_a_check() {
-    let world = World::line([1, 2]);
-    world.take(&record_key("000002-x", 0));
-    assert!(!world.faults().is_empty(), "check passes");
+    let (mut world, mut rng) = (World::line([1, 2]), Rng::with_seed(1));
+    let key = record_key("000002-x", 0);
+    let record = world.take(&key);
+    assert!(world.faults().contains_key("000002-x"), "check passes");
+    let plan =
+        Plan { gives_up: vec!["000002-x".into()], ..world.plan(Some("000001-x"), 3, &mut rng) };
+    assert!(world.begin(&plan));
+    world.finish(&plan, true);
+    for today in [10, 100] {
+        let refusal = prune(&world.dated(today, |it| it), &keep("1")).err().unwrap();
+        assert!(refusal.to_string().contains("--drop 000002-x"), "{refusal}");
+        assert!(world.faults().contains_key("000002-x"));
+    }
+    let back = world.fork();
+    back.objects.lock().unwrap().insert(key, record);
+    back.assert_whole();
+    prune(&world.store(), &Wish { drop: vec!["000002-x".into()], ..keep("1") }).unwrap();
+    world.assert_whole();
+    assert!(!world.keys().iter().any(|it| it.contains("000002-x")));
 }
 
 /// Q49, which is open for such a store: the lock and the ledger come before any deletion.
