@@ -13,12 +13,14 @@ Found by: a review of the limits in the guarantees.
 
 ## Fix
 
-A base with no mark is never trusted. Each `--since` compares the whole chain with the snapshot, as it does after QEMU has written to one.
+A base with no mark is never trusted. `--since` compares the whole chain with the snapshot, as it does after QEMU has written to one.
+If they are equal, it notes that in an extended attribute of the newest file, with the inode, length and time of each. Later ones go by that until any of those files changes.
+Marking the base itself would be wrong, since the comparison does not see its blocks that an increment hides.
 
 ## Cost
 
-Each `--since` reads the whole snapshot and the chain if the base is at hand and was piped, copied or unpacked, or lies on a file system without extended attributes.
-O72's time in proportion to the changes does not hold there. A marked base costs nothing more. No format changes.
+One `--since` reads the whole snapshot and the chain if the base is at hand and was piped, copied or unpacked. Each does where no extended attribute can be set, or a cluster is compressed.
+O72's time in proportion to the changes does not hold then. A marked base costs nothing more. No format changes.
 
 ## What is left
 
@@ -33,4 +35,4 @@ The manual's nightly comparison finds that, but only while the snapshot is kept.
 
 ## Tests
 
-`no_chain_goes_on_over_a_base_that_a_pipe_has_replaced` failed before. `a_chain_whose_compressed_base_was_replaced_restores_rightly_or_not_at_all` is expected to fail.
+`no_chain_goes_on_over_a_base_that_a_pipe_has_replaced` and `a_piped_or_unpacked_base_is_compared_only_once` failed before. `a_chain_whose_compressed_base_was_replaced_restores_rightly_or_not_at_all` is expected to fail.

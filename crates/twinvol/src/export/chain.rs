@@ -2,7 +2,7 @@
 //! image if a name comes to mean another file. So this checks all that can be seen from here.
 
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use twinvol_admin::report::snapshots::SnapshotReport;
 use twinvol_mirror::CopyId;
 use twinvol_store::BLOCK_BYTES;
 
-use super::mark;
+use super::mark::{self, ChainState};
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
 use super::restored::{Layer, Likeness, ReadSnapshot, Restored};
 use crate::args;
@@ -190,9 +190,18 @@ fn format_of(older: &Path, since: &SnapshotReport) -> Result<Format> {
     Ok(format)
 }
 
+struct Link {
+    path: PathBuf,
+    format: Format,
+    /// From before it was read.
+    metadata: Metadata,
+    /// The snapshot that it must restore, if each file over it is as `export` wrote it.
+    needed: Option<CopyId>,
+}
+
 /// The backups under a new one, as far down as they are at hand.
 struct Chain {
-    files: Vec<(PathBuf, Format)>,
+    files: Vec<Link>,
     lacks_base: bool,
     /// The newest one is an increment, and its header names the right snapshot.
     is_labelled: bool,
@@ -227,7 +236,9 @@ fn follow(
         let mark = mark::shows(&opened, snapshot);
         // Without a mark, nothing would show that a pipe has written another image under the base's name.
         let is_sound_base = mark == Some(true);
-        chain.files.push((older.clone(), format));
+        let metadata = opened.metadata().with_context(|| cannot_read(&older))?;
+        let needed = snapshot.filter(|_| chain.is_as_exported);
+        chain.files.push(Link { path: older.clone(), format, metadata, needed });
         if format == Format::Raw {
             // `qemu-img rebase` may have put an increment over a base from before a growth.
             let may_be_whole = length >= size_bytes || !chain.is_as_exported;
@@ -260,7 +271,7 @@ fn follow(
 }
 
 /// A header goes on naming its snapshot whatever QEMU folds into that file or from under it. So a chain
-/// that is not as `export` has left it is compared with the snapshot.
+/// that is not as `export` has left it is compared with the snapshot, once.
 fn check_is_of(
     older: &Path,
     Chain { files, lacks_base, is_labelled, is_as_exported }: Chain,
@@ -270,12 +281,22 @@ fn check_is_of(
     if is_as_exported {
         return Ok(());
     }
-    let layer = |(path, format): &(PathBuf, Format)| {
+    let mut state = ChainState::default();
+    for Link { path, metadata, needed, .. } in files.iter().rev() {
+        state = state.with_top(metadata);
+        if needed.is_some_and(|it| state.was_compared(path, it)) {
+            return Ok(());
+        }
+    }
+    let layer = |Link { path, format, .. }: &Link| {
         File::open(path).and_then(|it| Layer::new(it, *format)).with_context(|| cannot_read(path))
     };
     let layers = files.iter().map(layer).collect::<Result<_>>()?;
     let is_right = match (Restored { layers, lacks_base }).compare(since, read)? {
-        Likeness::Equal => true,
+        Likeness::Equal => {
+            let _or_else_it_is_compared_again = state.set_compared(older, since.copy_id()?);
+            true
+        }
         Likeness::EqualSoFar => is_labelled,
         Likeness::Different => false,
     };
