@@ -60,6 +60,14 @@ impl Plan {
         self.takeover_seconds.map(|it| Duration::from_secs(it.into()))
     }
 
+    /// Neither an address nor a fence keeps the standby from starting a second guest after a crash of the daemon.
+    pub(crate) fn kills_guest_at_takeover(&self) -> bool {
+        self.no_mount
+            && self.takeover_seconds.is_some()
+            && self.address.is_none()
+            && !self.has_fence
+    }
+
     pub fn alone_after(&self) -> Option<Duration> {
         self.alone_after_seconds.map(|it| Duration::from_secs(it.into()))
     }

@@ -93,6 +93,11 @@ impl Depot {
         Side::BOTH.into_iter().filter(sells).collect()
     }
 
+    /// They may be waiting for their daemon.
+    pub fn runs_units(&self, side: Side) -> bool {
+        matches!(self.runners[side].report.stage, Stage::Starting | Stage::Running)
+    }
+
     pub fn sales(&self) -> u64 {
         self.runners.iter().map(|runner| runner.sales).sum()
     }
@@ -300,7 +305,7 @@ impl Depot {
         self.pair.with_node(side, |node| service.poll(now, node));
         service.take_record().into_iter().for_each(|record| room.saved = record);
         let (brief, answer) = (service.brief(0), service.take_answer());
-        room.brief = brief;
+        (room.brief, self.runners[side].is_daemon_stopping) = (brief, brief.is_stopping);
 
         let (mut judge, report) = (std::mem::take(&mut self.judge), &self.runners[side].report);
         let order = brief.order.filter(|it| it.number != report.taken && !report.is_leaving);

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{RequestError, RequestId};
-use twinvol_service::Plan;
-use twinvol_service::runner::{DAEMON_PATIENCE, FailedCheck, Report, Stage, Task};
+use twinvol_service::runner::{DAEMON_PATIENCE, FailedCheck, Report, Stage, Task, guests_patience};
 
 use crate::{Side, World};
 
@@ -65,6 +64,8 @@ pub(super) struct Runner {
     next_sale: Duration,
     pub(super) attached_at: Duration,
     pub(super) heard_at: Duration,
+    /// As of the last brief.
+    pub(super) is_daemon_stopping: bool,
     pub(super) listened_at: Duration,
     /// Every write that was answered.
     pub(super) sales: u64,
@@ -158,10 +159,10 @@ impl Runner {
         if self.report.unwatched >= Duration::from_secs(30) {
             self.report.lapse = Some("systemd does not answer".into());
         }
-        let Plan { no_mount, takeover_seconds, .. } = self.report.plan;
-        let is_unheard =
-            now >= self.heard_at + DAEMON_PATIENCE && self.report.stage == Stage::Running;
-        if no_mount && takeover_seconds.is_some() && is_unheard {
+        let patience = guests_patience(&self.report.plan, !self.is_daemon_stopping);
+        if patience.is_some_and(|it| now >= self.heard_at + it)
+            && self.report.stage == Stage::Running
+        {
             self.fail("the daemon stayed away");
         }
         self.check(now, ailments);
