@@ -4,7 +4,7 @@ Each change to an existing test, oracle or planted bug was checked by somebody w
 
 ## Looser
 
-The first three have since been mended as the table says. U604's allowance now needs an earlier promotion. The last three are not mended.
+The first three have since been mended as the table says. U604's allowance now needs an earlier promotion. The last three have [been mended since](0.4.0-answers.md), in part.
 
 | Change | What it lets pass | Mend |
 |---|---|---|

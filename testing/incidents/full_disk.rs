@@ -292,7 +292,11 @@ fn a_volume_is_emptied_only_if_the_other_then_fits() {
     let (mut added, enough) = (0, 24 * MIB + MIB / 2);
     let patience = |added| if added < enough { Duration::from_millis(300) } else { PATIENCE };
     while !within(patience(added), || pair.b.run("empty", &["--yes"]).succeeded()) {
-        assert!(added < enough, "it is refused even with room to spare");
+        let log_bytes = disk.join("data/log").metadata().unwrap().len();
+        assert!(
+            added < enough,
+            "it is refused even with room to spare; its log has {log_bytes} bytes"
+        );
         tool("truncate", &["--size=-512KiB", text(&disk.join("ballast"))]);
         tool("sync", &["--file-system", text(&disk.join(""))]);
         added += MIB / 2;

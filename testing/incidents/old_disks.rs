@@ -531,19 +531,19 @@ fn a_restore_that_keeps_only_the_times_of_the_memo_and_the_stamp_is_recognised()
     });
 }
 
-/// N172. The new time of the memo's file has reached the disk, and the new slot has not.
-#[test]
-fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
-    let pair = depot().config("peer_search = '100ms'").start();
-    let mut record = Record::written(&pair.b, 0..10);
+/// `b` sells alone, and loses power with that word in its stamp. The new time of the memo's file has reached
+/// the disk, and the new slot has not. Returns `b` in its next boot.
+fn lose_power_within_a_save(pair: &Pair, record: &mut Record, stamp_says: &str) -> Node {
     pair.a.stop();
     record.write(&pair.b, 0..10);
-    // A save that comes a second after the last one follows a lull.
     let stamp = pair.b.settings.dir.join("memo-stamp");
-    twinvol_rig::wait_until("a lull", || {
+    twinvol_rig::wait_until("the stamp says so", || {
         pair.b.resume();
-        wait_for_rest(&pair.b);
-        pair.b.pause() && fs::read_to_string(&stamp).unwrap().ends_with("exact\n")
+        match stamp_says {
+            "exact\n" => wait_for_rest(&pair.b),
+            _ => (0..10).for_each(|block| record.write(&pair.b, [block])),
+        }
+        pair.b.pause() && fs::read_to_string(&stamp).unwrap().contains(stamp_says)
     });
     pair.b.kill();
     std::thread::sleep(A_WHILE);
@@ -559,6 +559,27 @@ fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
     tool("sh", &["-ec", "echo \"$1\" >$0; chmod +x $0", text(&binary), &script]);
     let rebooted = Node::new(twinvol_rig::Settings { binary, ..pair.b.settings.clone() });
     rebooted.start();
+    rebooted
+}
+
+/// Q3. A restore of the memo leaves just these files, so the node must not sell alone.
+#[test]
+fn a_power_loss_within_a_late_save_in_a_burst_passes_for_a_restore() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    let mut record = Record::written(&pair.b, 0..10);
+    let rebooted = lose_power_within_a_save(&pair, &mut record, "trail\n");
+    assert_critical(&rebooted, "OLD_DISK");
+    pair.a.start();
+    rebooted.wait_for("connected");
+    record.assert_on(&pair.a);
+}
+
+/// N172. A save that comes a second after the last one follows a lull.
+#[test]
+fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    let mut record = Record::written(&pair.b, 0..10);
+    let rebooted = lose_power_within_a_save(&pair, &mut record, "exact\n");
     record.write(&rebooted, 5..15);
     pair.a.start();
     rebooted.wait_for("connected");

@@ -74,6 +74,28 @@ fn a_copy_may_hold_sales_if_either_node_was_down() {
     }
 }
 
+/// Q4. The write reaches the leader's disk, and its own has no room to make it again.
+#[test]
+fn a_copy_holds_no_sale_if_both_nodes_stayed_up() {
+    let mut pair = Pair::level(14);
+    pair.write(B, 0);
+    pair.run_for(millis(500));
+    pair.block_towards(B, true);
+    let write = pair.begin_write(B, 1);
+    pair.run_for(millis(50));
+    pair.refuse_on_disk(B, 100);
+    pair.cut_link();
+    assert!(pair.wait_for(write).is_err());
+    pair.refuse_on_disk(B, 0);
+    pair.run_for(millis(3000));
+    pair.write(B, 1);
+    pair.heal_and_settle();
+    for side in Side::BOTH {
+        let marks = pair.status(side).doubt_copies.into_iter().map(|it| it.may_hold_sales);
+        assert_eq!(Vec::from_iter(marks), [false]);
+    }
+}
+
 #[test]
 fn a_connection_that_has_read_such_a_write_is_closed_when_it_goes() {
     for (holder, only_here) in [(A, false), (B, false), (A, true), (B, true)] {
