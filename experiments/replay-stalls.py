@@ -44,6 +44,8 @@ RULES = {
     "1 s and 1/20": lambda it: account(it, 1, 20),
     "1.2 s and 1/13": lambda it: account(it, 1.2, 13),
     "1 s and 1/8, and 2.5 s and 1/20": lambda it: account(it, 1, 8) or account(it, 2.5, 20),
+    "1 s and 1/8, and 1.4 s and 1/11": lambda it: account(it, 1, 8) or account(it, 1.4, 11),
+    "1 s and 1/11": lambda it: account(it, 1, 11),
     "a tenth of any 20 s": lambda it: window(it, 2, 20),
     "a tenth of any minute": lambda it: window(it, 6, 60),
 }

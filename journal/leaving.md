@@ -9,7 +9,7 @@ The [plan](owners.md#the-plan) was also to replace the two judges by one debt wi
 
 ## The rule
 
-Each long wait is taken off the patience for the next, down to the short settings, and a twentieth of the time that passes gives it back. So a lasting fault costs the whole
+[One account, and a tenth](#one-account-and-a-tenth) has the present terms. At first, each long wait was taken off the patience for the next, down to the short settings, and a twentieth of the time that passed gave it back. So a lasting fault costs the whole
 patience once, and then meets the node that 0.2.0 was. With the short settings nothing changes.
 
 Seconds in long waits, of 20, in the simulator. A follower has eight writes under way.
@@ -88,6 +88,29 @@ Real daemons were frozen for 7.4% (7.9%) of 20 s beside a limping disk, and for 
 One run among three times as many jobs as cores had 10.3% and 14.3%, and the old rule's next run 7.7% and 6.2%. These were before the last row of the next table.
 
 I had expected the writer's own stalls to be a large part. A shorter first rest was not built: each try beside a limping peer costs 0.25 s, and 20 s have room for one.
+
+## One account, and a tenth
+
+[Q91](bugs/Q91-a-sound-pair-splits-on-a-host-that-stalls.md) replaced the two accounts above. A node is to leave only when G60 would otherwise be broken, and the second account left a peer that took a twentieth.
+
+Long waits may now take 1 s and an eleventh of the time. The rest of 10 s is about what that second is worth, so from a fault's start to the end of each rest, they take under a tenth.
+G60 had gained the words "over any minute", and has lost them again. It names no span, and 20 s cannot be that span for every fault: the first machine of `RECORDED_STALLS` must be kept through 2.2 s in 20.
+
+| Option | Result |
+|---|---|
+| An eighth alone | It never leaves a peer that takes 12% |
+| 1 s and an eighth, and 1.4 s and an eleventh | The replay splits 29 and 20 pairs, counted from 90 and 100 ms, as the two old accounts did |
+| **1 s and an eleventh** | 34 and 24. The replay excuses no stall for the writer's own. It is one account fewer, and holds a fault of 10 to 25% nearer to its tenth |
+| Keep 250 ms for each wait until the account is overdrawn, and then leave in a long wait | Stalls of 200 ms in every 500 took 2.1 s of 20 |
+| **A wait gets what is left, but is left only after 0.1 s** | Under 2 s. The lease and the timer must know of that 0.1 s: without that, pauses of 120 ms ended before the node looked, and took 2.1 s |
+| A rest gives back as time passes | Not built. By arithmetic the next try takes all of it, and 20 s then have over 2 s of waits |
+| **It gives back once the pair has mirrored calmly for 1.4 s** | Until then a try has 250 ms |
+| Count no wait that begins behind the resync | Not kept. A limping peer would hold the sales for as long as a resync lasts |
+| Count a quarter of any such wait | A resync of 30 blocks bought a slow disk a whole second: 2.4 s of 20 |
+| **Count a quarter of the time that its blocks need at 4 MiB/s** | A resync that has yielded explains little, and neither does one after a long rest, since that peer limped without it |
+| Ask a hung disk for a commit before the next feed | Built, and taken out. I had guessed that the next try ran into the same hang. It does not: hangs of 1.1 to 7 s each cost one split before, too |
+
+For [U200](bugs/U200-a-little-loss-splits-a-pair-after-two-cuts.md), a link that was away for longer than the whole patience gets 0.3 s back once it mirrors well. To give that to every link that mirrors well would let one that stalls for 400 ms of every 800 take 300 each time.
 
 ## A queue that passes for distance
 

@@ -1,6 +1,6 @@
 # U200: With TCP's long timer, 1% loss splits a pair after two cuts
 
-Status: open
+Status: fixed after cuts; the two splits with no cut before are open
 Found by: real daemons in two network namespaces, on a busy machine.
 
 ## How it showed
@@ -23,10 +23,13 @@ Two cuts leave the link [30 ms of patience](../leaving.md), and one lost packet 
 
 By the same rule, one hiccup of 0.5 s would split a pair just after one cut, which was not tried. So that promise holds only once the whole patience is back.
 
-## Why it stays
+## Fix
 
-A link that is cut every few seconds must not get 0.3 s each time, or that takes over a tenth of the writer's time. Just after two cuts, a lost packet's silence looks like the third.
+A link that was away for longer than the whole patience gets 0.3 s of it back, once it mirrors well. **Cost:** such a cut now holds a write for at least 0.3 s, however soon it follows the last.
+
+Shorter cuts still use the patience up, or a link that keeps stalling would take over a tenth of the writer's time.
+Only the simulator shows the fix. On loopback with `rto_min 200ms` and three cuts, neither the old build nor the new split in 30 s, with one write under way or four.
 
 ## Test
 
-`every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_after_two_cuts` is expected to fail.
+`every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_after_two_cuts`.

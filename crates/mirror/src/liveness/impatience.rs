@@ -52,10 +52,15 @@ pub(crate) struct Impatience {
     was_waiting: bool,
     /// Of the write that was the oldest at the last look.
     head_start: Duration,
+    /// However little is left of the patience with the peer, it leaves only once a wait is long.
+    long_in: Duration,
     was_running_out: bool,
     looked_at: Duration,
     answered_at: Duration,
     received_bytes: u64,
+    resync_bytes: u64,
+    /// A fair peer may be busy until then with the blocks that the resync has moved.
+    resync_lasts_until: Duration,
     /// Until then, a new link's first deliveries do not make up for the loss of the last.
     is_broken_until: Duration,
     commits: Hiccups,
@@ -119,7 +124,11 @@ pub(crate) struct Turn {
     pub(crate) writes: Progress,
     pub(crate) commit_time: Duration,
     pub(crate) received_bytes: u64,
+    /// Both ways, since the node started.
+    pub(crate) resync_bytes: u64,
     pub(crate) last_heard: Duration,
+    /// With a link, no sleep is meant to last beyond this.
+    pub(crate) next_heartbeat: Duration,
     /// While a write waits, no sleep is meant to be longer.
     pub(crate) between_pings: Duration,
     pub(crate) has_link: bool,
@@ -174,6 +183,7 @@ impl Impatience {
 
     pub(crate) fn link_up(&mut self) {
         self.received_bytes = 0;
+        self.long_waits.link_up();
         self.relapses.link_up();
     }
 
@@ -190,21 +200,31 @@ impl Impatience {
         let longest = turn.between_pings + periods.ping();
         let overslept = elapsed.saturating_sub(longest) * u32::from(self.was_waiting);
         let trip = carriage.round_trip().max(turn.echoed_round_trip);
-        self.set_limits(turn, periods, overslept, trip);
+        // Its host stalls between the writes too, and a rare write would seldom show that.
+        let overdue = now.saturating_sub(turn.next_heartbeat).min(elapsed);
+        self.set_limits(turn, periods, overslept.max(overdue * u32::from(turn.has_link)), trip);
+        self.note_resync(turn, periods);
         self.pace.note(now, turn.writes.bytes, turn.is_mirroring);
         self.settle(turn, periods, elapsed - overslept, carriage);
         self.long_waits.give_back(elapsed, turn.is_mirroring, turn.has_link);
         self.relapses.note_clients(now, turn.writes.answered > 0 || turn.writes.is_busy);
         if turn.is_mirroring && self.debts.peer < self.limits.link / 2 {
             self.relapses.goes_well(elapsed);
+            if !self.relapses.is_new_try() && !carriage.is_lossy(now) {
+                self.long_waits.link_works();
+            }
         }
+
+        let age = turn.writes.waiting.map_or(Duration::ZERO, |it| now.saturating_sub(it.since));
+        self.long_in = NOTICED.saturating_sub(age) * u32::from(self.short_for_peer().is_some());
 
         let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
         let blames_link = *link.max(link_in_all) >= limits.link;
         let waiting = turn.writes.waiting?;
+        let for_peer = peer.max(peer_in_all).saturating_sub(head_start(waiting));
         let is_over = blames_link
-            || self.has_waited_too_often()
-            || *peer.max(peer_in_all) >= limits.peer + head_start(waiting);
+            || for_peer >= limits.whole
+            || (self.long_in.is_zero() && self.long_waits.uses_up(for_peer, limits.peer));
         is_over.then(|| match () {
             _ if !turn.has_link => Hindrance::Cut,
             _ if carriage.is_lossy(now) || carriage.has_gap() => Hindrance::LossyLink,
@@ -222,28 +242,32 @@ impl Impatience {
         let for_kernel = (late_turn * KERNELS_HICCUP).min(periods.for_peer());
         let for_peer = (late_turn.max(late_commit) * PEERS_HICCUP)
             .max(self.usual.delay_after(turn) * SLOW_PEERS_HICCUP);
+        let usual_commit = self.usual.commit.unwrap_or(turn.commit_time);
+        let sound = (late_turn * PEERS_HICCUP)
+            .max(late_commit * KERNELS_HICCUP)
+            .max(usual_commit * SLOW_PEERS_HICCUP);
         let ([link, peer], leniency) =
-            (self.long_waits.patience(periods), self.relapses.leniency());
+            (self.long_waits.patience(periods, sound), self.relapses.leniency());
         self.longest_trip.take_if(|_| link >= periods.for_link());
         let trip = self.longest_trip.map_or(trip, |it| it.min(trip));
         let distance = trip * ROUND_TRIPS + trip.saturating_sub(WITHIN_SITE) * DISTANT_ROUND_TRIPS;
-        let usual_commit = self.usual.commit.unwrap_or(turn.commit_time);
         self.limits = Limits {
             link: link.max(for_kernel) + distance,
             peer: (peer * leniency).max(for_peer) + distance,
             without_leniency: peer.max(for_peer) + distance,
             whole: (periods.for_peer() * leniency).max(for_peer) + distance,
             fair_delay: periods.for_link().max(for_kernel) + distance,
-            sound: (late_turn * PEERS_HICCUP)
-                .max(late_commit * KERNELS_HICCUP)
-                .max(usual_commit * SLOW_PEERS_HICCUP),
+            sound,
             trip,
             distance,
         };
     }
 
-    fn has_waited_too_often(&self) -> bool {
-        self.long_waits.are_too_many() && !self.is_lenient()
+    fn note_resync(&mut self, turn: &Turn, periods: Periods) {
+        let bytes =
+            turn.resync_bytes - std::mem::replace(&mut self.resync_bytes, turn.resync_bytes);
+        let until = self.resync_lasts_until.max(turn.now) + time_for(bytes, FAIR_BYTES_PER_SECOND);
+        self.resync_lasts_until = until.min(turn.now + periods.for_peer());
     }
 
     fn settle(
@@ -314,6 +338,7 @@ impl Impatience {
             took: writes.took,
             ended: unpaid - debts.peer,
             sound: self.limits.sound,
+            for_resync: self.resync_lasts_until.saturating_sub(now),
             allowance: self.limits.distance + head_start_before,
         });
         let elapsed = if is_unheard { elapsed / UNHEARD_PART } else { elapsed };
@@ -330,7 +355,8 @@ impl Impatience {
 
     pub(crate) fn leave(&mut self, now: Duration, cause: Hindrance) {
         let Debts { link_in_all, peer, peer_in_all, .. } = self.debts;
-        let rests_long = if cause == Hindrance::SlowPeer || self.has_waited_too_often() {
+        let waited_too_often = self.short_for_peer().is_some() && peer >= self.limits.peer;
+        let rests_long = if cause == Hindrance::SlowPeer || waited_too_often {
             self.long_waits.leave_peer(peer.max(peer_in_all))
         } else {
             // Tries through cuts get short by themselves, unless the distance keeps them long.
@@ -346,11 +372,8 @@ impl Impatience {
     /// It will not leave any sooner, so a lease that it grants for this long costs it nothing.
     pub(crate) fn left(&self) -> Duration {
         let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
-        if self.has_waited_too_often() {
-            return Duration::ZERO;
-        }
         (limits.link.saturating_sub(*link.max(link_in_all)))
-            .min(limits.peer.saturating_sub(*peer.max(peer_in_all)))
+            .min(limits.peer.saturating_sub(*peer.max(peer_in_all)).max(self.long_in))
     }
 
     /// True once each time that half of its patience with the link is all that is left.
@@ -376,6 +399,11 @@ impl Impatience {
 
     pub(crate) fn without_leniency(&self) -> Duration {
         self.limits.without_leniency
+    }
+
+    /// How soon it may leave a peer whose disk stalls, if that is sooner than the peer assumes.
+    pub(crate) fn short_for_peer(&self) -> Option<Duration> {
+        self.long_waits.short_for_peer()
     }
 
     pub(crate) fn is_lenient(&self) -> bool {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::api::Hindrance;
 
 /// From one try to the next, at most. Mirroring is back within two seconds of a fault's end.
-const REST: Duration = Duration::from_millis(1400);
+pub(super) const REST: Duration = Duration::from_millis(1400);
 /// A try beside a slow peer, or through a long queue, is a long wait itself. So once those have used up the patience, the node rests
 /// for this long, unless its clients pause for a usual rest.
 const LONG_REST: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ impl Relapses {
         self.has_rested = true;
     }
 
-    fn is_new_try(&self) -> bool {
+    pub(super) fn is_new_try(&self) -> bool {
         self.went_well_for < GOOD_TRY
     }
 

@@ -34,16 +34,26 @@ fn each_till() -> impl Iterator<Item = Till> {
         setup.config.patience = shipped.patience;
         setup.config.peer_patience = shipped.peer_patience;
         setup.lengthen_log(512);
-        let (open, sales, frozen_for, counted_until) = Default::default();
-        let pair = Pair::level_with(setup);
-        let mut till =
-            Till { pair, side, depth, at_once: 1, open, sales, frozen_for, counted_until };
+        let mut till = Till::on(Pair::level_with(setup), side, depth);
         till.sell(2000);
         till
     })
 }
 
 impl Till {
+    fn on(pair: Pair, side: Side, depth: usize) -> Till {
+        let (open, sales, frozen_for, counted_until) = Default::default();
+        Till { pair, side, depth, at_once: 1, open, sales, frozen_for, counted_until }
+    }
+
+    fn sell_rarely(&mut self, for_millis: u64, between_millis: u64) {
+        for step in 0..for_millis / 4 {
+            self.at_once = usize::from(step % (between_millis / 4) == 0);
+            self.sell(4);
+        }
+        self.at_once = 1;
+    }
+
     fn sell(&mut self, for_millis: u64) {
         for _ in 0..for_millis / 4 {
             for _ in 0..self.at_once.min(self.depth - self.open.len()) {
@@ -215,7 +225,6 @@ fn every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_now_and_
 
 /// U200.
 #[test]
-#[should_panic = "the pair splits"]
 fn every_write_stays_mirrored_if_a_lost_packet_waits_for_the_long_timer_after_two_cuts() {
     let mut till = each_till().next().unwrap();
     for _ in 0..2 {
@@ -450,4 +459,107 @@ fn a_slow_peer_catches_up_as_soon_as_the_sales_pause() {
         let is_level = till.pair.run_until(millis(6000), |it| it.both_are(State::Connected));
         assert!(is_level, "{}", till.side);
     }
+}
+
+/// Q91. Few of the writer's own stalls find a write under way.
+#[test]
+fn a_pair_whose_nodes_stall_alike_stays_mirrored_however_rare_the_sales() {
+    for (mut till, between_sales) in each_till().zip([50, 50, 200, 200]) {
+        let mut rng = fastrand::Rng::with_seed(between_sales);
+        for _ in 0..30 {
+            till.pair.pause(till.side, true);
+            till.pair.run_for(millis(rng.u64(120..180)));
+            till.pair.pause(till.side, false);
+            till.sell_rarely(rng.u64(200..400), between_sales);
+            till.pair.pause(till.side.peer(), true);
+            till.sell_rarely(rng.u64(120..180), between_sales);
+            till.pair.pause(till.side.peer(), false);
+            till.sell_rarely(rng.u64(200..400), between_sales);
+        }
+        assert_eq!(till.separations(), 0, "{}", till.side);
+    }
+}
+
+/// Q91.
+#[test]
+fn a_peer_whose_stalls_take_under_a_tenth_of_the_time_is_never_left() {
+    let mut till = each_till().next().unwrap();
+    for _ in 0..40 {
+        till.hang_peers_disk(400);
+        till.sell_rarely(4400, 400);
+    }
+    assert_eq!(till.separations(), 0);
+}
+
+/// Q91. However many stalls it takes to use the patience up, quick writes follow the last.
+#[test]
+fn the_only_writer_leaves_only_in_a_long_wait() {
+    for mut till in each_till().step_by(3) {
+        while till.separations() == 0 {
+            till.hang_peers_disk(200);
+            till.pair.run_for(millis(40));
+            let before = till.separations();
+            till.sell(160);
+            assert_eq!(till.separations(), before, "{}", till.side);
+        }
+    }
+}
+
+/// Q91.
+#[test]
+fn a_rest_gives_the_patience_back() {
+    for mut till in each_till().step_by(3) {
+        while till.separations() == 0 {
+            till.hang_peers_disk(400);
+            till.sell(100);
+        }
+        till.sell_until_level(13_000);
+        till.sell(1500);
+        till.hang_peers_disk(800);
+        till.sell(100);
+        assert_eq!(till.separations(), 1, "{}", till.side);
+    }
+}
+
+/// Q91.
+#[test]
+fn the_pair_is_level_as_soon_as_one_pause_or_hang_has_ended() {
+    for stand_still in [Till::hang_peers_disk, Till::pause_peer] {
+        for (mut till, length) in each_till().zip([1500, 2000, 4000, 7000]) {
+            stand_still(&mut till, length);
+            till.sell_until_level(500);
+            till.sell(500);
+            assert!(till.pair.both_are(State::Connected), "{}", till.side);
+        }
+    }
+}
+
+/// Q91. The peer is slow once more, as it works off its backlog.
+#[test]
+fn the_pair_is_level_as_soon_as_one_hang_and_its_aftermath_have_ended() {
+    for mut till in each_till() {
+        till.hang_peers_disk(880);
+        till.sell(40);
+        till.hang_peers_disk(400);
+        till.sell_until_level(500);
+    }
+}
+
+/// Q91. An earlier hiccup has left little of the patience, and the peer's disk then stalls under the resync's blocks.
+#[test]
+fn a_wait_behind_the_resync_splits_nothing() {
+    let (mut setup, shipped) = (Setup::new(5, Layout::dense(800)), Config::default());
+    (setup.config.patience, setup.config.peer_patience) = (shipped.patience, shipped.peer_patience);
+    setup.config.resync_batch_blocks = 64;
+    setup.lengthen_log(512);
+    let mut till = Till::on(Pair::level_with(setup), A, 1);
+    till.sell(1000);
+    till.hang_peers_disk(800);
+    till.pair.run_for(millis(40));
+    till.pair.split_writing(A, &Vec::from_iter(30..800), &[]);
+    till.pair.heal_until(State::Connected);
+    let before = till.separations();
+    till.hang_peers_disk(600);
+    till.sell(100);
+    assert_eq!(till.separations(), before);
 }
