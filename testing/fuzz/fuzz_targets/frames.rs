@@ -27,7 +27,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, &[u8])| {
         outbox.push(lane, vec![bytes.slice(..bytes.len() / 2), bytes.slice(bytes.len() / 2..)]);
     }
     while !outbox.is_empty() {
-        let mut more = Vec::new();
+        let mut more = bytes::BytesMut::new();
         outbox.take(&mut more, 1000);
         outbox.take_bulk(&mut more);
         again.extend(more);

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use bytes::{Buf, BytesMut};
 use mio::Token;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::system::net::Stream;
@@ -11,6 +12,16 @@ use super::frame::Inbox;
 
 /// Names a link. Only the two ends of its first connection can work it out.
 pub(super) type LinkName = [u8; 32];
+
+/// Room for the frames of one [`Connection::send`]. It begins in the middle of a page, since TLS copies each record to
+/// five bytes past the start of one. AMD's processors take twenty times as long for a copy that moves by so little.
+pub(super) fn staging() -> BytesMut {
+    const PAGE_BYTES: usize = 4096;
+    let mut room = BytesMut::with_capacity(Stream::MAX_ENCRYPTED_BYTES + PAGE_BYTES);
+    room.resize((PAGE_BYTES / 2).wrapping_sub(room.as_ptr().addr()) % PAGE_BYTES, 0);
+    room.advance(room.len());
+    room
+}
 
 pub(super) struct Connection {
     pub(super) token: Token,
@@ -78,7 +89,7 @@ impl Connection {
 
     /// Frames are cut and encrypted only when the socket has room, so that a more urgent message
     /// can still get ahead of the rest.
-    pub(super) fn send(&mut self, staging: &mut Vec<u8>, take: impl FnOnce(&mut Vec<u8>)) {
+    pub(super) fn send(&mut self, staging: &mut BytesMut, take: impl FnOnce(&mut BytesMut)) {
         let send = || {
             if self.stream.flush()? {
                 staging.clear();
@@ -91,6 +102,21 @@ impl Connection {
         };
         if self.failure.is_none() {
             self.failure = send().err();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_staged_from_the_middle_of_a_page_in_every_send() {
+        let mut room = staging();
+        for _ in 0..3 {
+            room.clear();
+            room.resize(Stream::MAX_ENCRYPTED_BYTES, 0);
+            assert_eq!(room.as_ptr().addr() % 4096, 2048);
         }
     }
 }

@@ -50,10 +50,10 @@ impl Signal {
 
 /// A short message, for a connection that has no outbox yet.
 pub(super) fn whole(message: &[u8]) -> Vec<u8> {
-    let (mut outbox, mut frames) = (Outbox::default(), Vec::new());
+    let (mut outbox, mut frames) = (Outbox::default(), BytesMut::new());
     outbox.push(Lane::Control, vec![Bytes::copy_from_slice(message)]);
     outbox.take(&mut frames, usize::MAX);
-    frames
+    frames.into()
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -126,21 +126,21 @@ impl Outbox {
 
     /// Adds frames of the clients' lanes to `out` until it has `enough` bytes, which the last frame
     /// may overshoot.
-    pub fn take(&mut self, out: &mut Vec<u8>, enough: usize) {
-        out.extend(self.own.pop_front().unwrap_or_default());
+    pub fn take(&mut self, out: &mut BytesMut, enough: usize) {
+        out.extend_from_slice(&self.own.pop_front().unwrap_or_default());
         for lane in [Lane::Control, Lane::Writes] {
             while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
         }
     }
 
     /// Like [`Self::take`], for a link that is about to be reset.
-    pub fn take_control(&mut self, out: &mut Vec<u8>, enough: usize) {
+    pub fn take_control(&mut self, out: &mut BytesMut, enough: usize) {
         let lane = Lane::Control;
         while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
     }
 
     /// Adds a few frames of resync, unless something more urgent is waiting.
-    pub fn take_bulk(&mut self, out: &mut Vec<u8>) {
+    pub fn take_bulk(&mut self, out: &mut BytesMut) {
         let [control, writes, bulk] = &mut self.lanes;
         if control.unsent.is_empty() && writes.unsent.is_empty() {
             while out.len() < BULK_BYTES && bulk.take_frame(Lane::Bulk as u8, out) {}
@@ -149,7 +149,7 @@ impl Outbox {
 }
 
 impl Queue {
-    fn take_frame(&mut self, mut kind: u8, out: &mut Vec<u8>) -> bool {
+    fn take_frame(&mut self, mut kind: u8, out: &mut BytesMut) -> bool {
         let Some(unsent) = self.unsent.front_mut() else { return false };
         let mut length = MAX_FRAME_BYTES.min(*unsent);
         *unsent -= length;
@@ -315,14 +315,14 @@ mod tests {
     #[test]
     fn a_heartbeat_overtakes_resync_that_is_half_sent() {
         let bulk: Bytes = (0..=250).cycle().take(400_000).collect();
-        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        let (mut outbox, mut wire) = (Outbox::default(), BytesMut::new());
         outbox.push(Lane::Bulk, vec![bulk.slice(..7), Bytes::new(), bulk.slice(7..)]);
         outbox.push(Lane::Bulk, vec![]);
         outbox.take_bulk(&mut wire);
         outbox.push(Lane::Writes, vec!["write".into()]);
         outbox.push(Lane::Control, vec!["beat".into()]);
         while !outbox.is_empty() {
-            let mut more = Vec::new();
+            let mut more = BytesMut::new();
             outbox.take_bulk(&mut more);
             outbox.take(&mut more, 1 << 20);
             wire.extend(more);
@@ -338,7 +338,8 @@ mod tests {
     #[test]
     fn a_key_proof_passes_between_the_frames_of_a_message() {
         let write = Bytes::from(vec![1; MAX_FRAME_BYTES + 1]);
-        let (mut outbox, mut inbox, mut wire) = (Outbox::default(), Inbox::default(), Vec::new());
+        let (mut outbox, mut inbox, mut wire) =
+            (Outbox::default(), Inbox::default(), BytesMut::new());
         outbox.push(Lane::Writes, vec![write.clone()]);
         outbox.take(&mut wire, 1);
         outbox.push_key_proof([2; _]);
@@ -353,7 +354,7 @@ mod tests {
         let lengths = [4124, 20, 16_412, MAX_FRAME_BYTES + 4124, 1024, 30_000, 8220];
         let write = |(byte, length)| Bytes::from(vec![byte; length]);
         let writes = Vec::from_iter((0..50).zip(lengths.into_iter().cycle()).map(write));
-        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        let (mut outbox, mut wire) = (Outbox::default(), BytesMut::new());
         writes.iter().for_each(|write| outbox.push(Lane::Writes, vec![write.clone()]));
         outbox.take(&mut wire, usize::MAX);
         for cut in [1, 4096, wire.len()] {

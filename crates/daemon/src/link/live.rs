@@ -8,7 +8,7 @@ use std::io;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use twinvol_host::directory::keys::{PublicKey, SecretKey};
 use twinvol_host::system::net::{Stream, TcpInfo};
 use twinvol_mirror::{Event, Lane, LinkId};
@@ -265,7 +265,11 @@ impl Live {
     }
 
     /// One write on each connection that has something to send.
-    pub(super) fn send(&mut self, staging: &mut Vec<u8>, take: impl Fn(&mut Outbox, &mut Vec<u8>)) {
+    pub(super) fn send(
+        &mut self,
+        staging: &mut BytesMut,
+        take: impl Fn(&mut Outbox, &mut BytesMut),
+    ) {
         if let Some(loan) = &self.loan {
             return loan.post(&mut self.outbox);
         }
