@@ -6,6 +6,7 @@ use bytes::Bytes;
 use super::Store;
 use crate::contents::change::Change;
 use crate::deposits::Deposits;
+use crate::disk::File;
 use crate::{BLOCK_BYTES, BlockSet, DepositId, Record, Set, SetOp, VersionId, Way};
 
 /// In visits. If the sweep is further behind an import than that, the log takes the blocks, and so paces them.
@@ -44,6 +45,11 @@ impl Store {
     /// For so many missing blocks of a fetch, which come in order from this one on, and for which there is
     /// [`Room`](crate::Room). The owner must then take that way, or ask again before each poll.
     pub fn way_to_fetch(&mut self, version: VersionId, block: u32, blocks: usize) -> Way {
+        // The clients' writes live on the last slots until the file has grown.
+        let left = blocks as u64 + u64::from(self.tuning.growth_blocks);
+        if self.space.is_growing(File::Blocks) && self.space.spare_slots() < left {
+            return Way::Later;
+        }
         if self.may_deposit(version, block) {
             let most = self.tuning.paging.visit_moves as u64 / FETCHED_PER_VISIT;
             self.deposits.has_ended = self.deposits.count >= most;
