@@ -42,7 +42,7 @@ impl Reads {
 
     pub(crate) fn start(
         &mut self,
-        entries: Vec<(u32, Entry)>,
+        (entries, at_once): (Vec<(u32, Entry)>, usize),
         contents: &Contents,
         commits: &Commits,
         cache: &mut Cache,
@@ -72,7 +72,7 @@ impl Reads {
         if awaited.is_empty() {
             self.finished.push((id, blocks));
         } else {
-            io.gather(Reader::Owner(id), addresses);
+            io.gather_gently(Reader::Owner(id), addresses, at_once);
             self.pending.insert(id, Read { blocks, awaited });
         }
         id

@@ -9,6 +9,9 @@ use std::time::Duration;
 /// From the start of its mirroring until both disks have it. The memo and the sockets come on top, and a
 /// client should see no more than 5 ms.
 const GOAL: Duration = Duration::from_millis(3);
+/// A write that takes this long, and so many times the quickest, has mostly stood in a queue.
+const QUEUED: (Duration, u32) = (Duration::from_millis(40), 8);
+const QUICKEST_KEPT: Duration = Duration::from_secs(600);
 /// Shares of an epoch's writes count in these parts.
 pub(super) const ALL: i32 = 1 << 16;
 /// The tail of the writes. So many may be late that otherwise would not.
@@ -23,7 +26,6 @@ pub(super) struct Tally {
     writes: u32,
     /// One that took twice the bound counts twice.
     late: u32,
-    in_tail: u32,
 }
 
 impl Tally {
@@ -32,15 +34,10 @@ impl Tally {
         self.writes = self.writes.saturating_add(1);
         let lateness = u32::from(latency > bound.get()) + u32::from(latency > 2 * bound.get());
         self.late = self.late.saturating_add(lateness);
-        self.in_tail = self.in_tail.saturating_add((latency > bound.tail).into());
     }
 
     pub(super) fn late_share(&self) -> i32 {
-        self.share(self.late)
-    }
-
-    fn share(&self, count: u32) -> i32 {
-        let share = i64::from(ALL) * i64::from(count) / i64::from(self.writes.max(1));
+        let share = i64::from(ALL) * i64::from(self.late) / i64::from(self.writes.max(1));
         i32::try_from(share).expect("no write counts more than twice")
     }
 }
@@ -61,17 +58,17 @@ impl Slowest {
     }
 }
 
-/// It outlives a link. Where the disks or the link miss the goal by themselves, a resync may add a quarter.
+/// It outlives a link. Where the disks or the link miss the goal by themselves, a resync may double the usual.
 #[derive(Default)]
 pub(crate) struct Bound {
     learnt: Duration,
     in_lulls: Slowest,
     /// Some delay outlasts a lull, such as a backlog or a disk's full cache. The bound would follow that without
-    /// end, so it stays within one and a half times the usual of the times when the resync could go no slower.
+    /// end, so it stays within a quarter more than the usual of the times when the resync could go no slower.
     at_least_pace: Slowest,
     ceiling: Option<Duration>,
-    /// Where the tail begins: the 99th percentile of the lulls' writes. Stalls raise it only so far.
-    tail: Duration,
+    /// The least that a write has taken, and until when that counts.
+    quickest: (Duration, Duration),
     late_anyway: i32,
     shares: i32,
 }
@@ -85,13 +82,21 @@ impl Bound {
             self.late_anyway += (tally.late_share() - self.late_anyway) / self.shares;
         }
         if is_least_pace || self.ceiling.is_none() {
-            self.ceiling = Some(self.at_least_pace.add(slowest) * 3 / 2);
+            self.ceiling = Some(self.at_least_pace.add(slowest) * 5 / 4);
         }
-        let usual = self.in_lulls.add(slowest).min(self.ceiling.unwrap_or_default());
-        // It comes to rest where as many writes push it up as down.
-        let push = (2 * ALL + tally.share(tally.in_tail) - TAIL).unsigned_abs();
-        self.tail = (self.tail * push / (2 * ALL).unsigned_abs()).min(4 * GOAL).max(usual);
-        self.learnt = usual + self.tail / 4;
+        self.learnt = 2 * self.in_lulls.add(slowest).min(self.ceiling.unwrap_or_default());
+    }
+
+    /// Takes any write.
+    pub(super) fn note(&mut self, now: Duration, latency: Duration) {
+        if latency <= self.quickest.0 || now >= self.quickest.1 {
+            self.quickest = (latency, now + QUICKEST_KEPT);
+        }
+    }
+
+    /// On a slow disk or a distant link, every write takes long.
+    pub(super) fn has_queued(&self, latency: Duration) -> bool {
+        latency >= QUEUED.0.max(QUEUED.1 * self.quickest.0)
     }
 
     pub(super) fn get(&self) -> Duration {

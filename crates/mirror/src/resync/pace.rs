@@ -3,13 +3,14 @@
 /// One small batch at a time is still too much for 300 pairs on one switch. The least is 1.2 MB/s.
 const TRICKLE: std::ops::RangeInclusive<u32> = 20..=300;
 const TRICKLE_STEP: u32 = 10;
-const MAX_WINDOW: usize = 192;
+/// 10 MiB. More only queues in the receiver's socket, ahead of the writes.
+const MAX_WINDOW: usize = 168;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
     /// Small batches a second, one at a time.
     Trickle(u32),
-    /// So many *lots* under way at once. A batch is one lot, or in a wide window, several.
+    /// So many *lots* under way at once. A read takes one lot, or in a wide window, several.
     Window(usize),
 }
 

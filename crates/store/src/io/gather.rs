@@ -27,13 +27,18 @@ pub(super) struct Gather {
     sorted: Vec<(Address, usize)>,
     pub(super) found: Found,
     spans_left: usize,
+    /// Those that have yet to begin, the first last.
+    waiting: Vec<Span>,
+    /// How many blocks the disk is asked for, and how many are enough.
+    asked: usize,
+    at_once: usize,
     /// Blocks of spans that failed. They are read one at a time, or else the kernel would merge
     /// neighbours into one request again, and fail them together.
     retries: Vec<usize>,
 }
 
 impl Gather {
-    pub(super) fn plan(addresses: Vec<Address>) -> (Gather, Vec<Span>) {
+    pub(super) fn plan(addresses: Vec<Address>, at_once: usize) -> Gather {
         let mut sorted = Vec::from_iter(addresses.into_iter().zip(0..));
         sorted.sort_unstable();
         let is_near = |(a, _): &(Address, _), (b, _): &(Address, _)| {
@@ -42,9 +47,17 @@ impl Gather {
         let runs = sorted.chunk_by(is_near).flat_map(|run| run.chunks(MAX_RUN_BLOCKS));
         let span =
             |end: &mut usize, run: &[_]| Some(std::mem::replace(end, *end + run.len())..*end);
-        let spans = Vec::from_iter(runs.scan(0, span));
-        let found = vec![Ok(Hashed::default()); sorted.len()];
-        (Gather { sorted, found, spans_left: spans.len(), retries: Vec::new() }, spans)
+        let mut waiting = Vec::from_iter(runs.scan(0, span));
+        waiting.reverse();
+        let (found, spans_left) = (vec![Ok(Hashed::default()); sorted.len()], waiting.len());
+        Gather { sorted, found, spans_left, waiting, asked: 0, at_once, retries: Vec::new() }
+    }
+
+    /// One that may begin now.
+    pub(super) fn next_span(&mut self) -> Option<Span> {
+        let span = self.waiting.pop_if(|_| self.asked < self.at_once)?;
+        self.asked += span.len();
+        Some(span)
     }
 
     pub(super) fn op(&self, span: &Span) -> Op {
@@ -53,8 +66,8 @@ impl Gather {
         Op::Read { file: first.file, offset: first.offset(), bytes }
     }
 
-    /// Returns the span to read next, if there is one now.
-    pub(super) fn take(&mut self, span: Span, outcome: Outcome) -> Option<Span> {
+    pub(super) fn take(&mut self, span: Span, outcome: Outcome) {
+        self.asked -= span.len();
         let first = self.sorted[span.start];
         let place_of = |address: Address| (address.block - first.0.block) as usize;
         let length = (place_of(self.sorted[span.end - 1].0) + 1) * BLOCK_BYTES;
@@ -69,7 +82,7 @@ impl Gather {
         }
         let retry = self.retries.pop_if(|_| self.spans_left == 1);
         self.spans_left -= usize::from(retry.is_none());
-        retry.map(|index| index..index + 1)
+        self.waiting.extend(retry.map(|index| index..index + 1));
     }
 
     pub(super) fn is_done(&self) -> bool {
@@ -79,13 +92,10 @@ impl Gather {
 
 /// For a store that is not running. The blocks come in the order of `addresses`.
 pub(crate) fn gather_now(disk: &mut dyn Disk, addresses: Vec<Address>) -> Vec<Outcome> {
-    let (mut gather, spans) = Gather::plan(addresses);
-    for first in spans {
-        let mut next = Some(first);
-        while let Some(span) = next {
-            let outcome = disk.run(gather.op(&span));
-            next = gather.take(span, outcome);
-        }
+    let mut gather = Gather::plan(addresses, 1);
+    while let Some(span) = gather.next_span() {
+        let outcome = disk.run(gather.op(&span));
+        gather.take(span, outcome);
     }
     unhashed(gather.found)
 }

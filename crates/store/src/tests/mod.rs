@@ -5,6 +5,7 @@ mod conversion;
 mod damage;
 mod disk;
 mod faults;
+mod fetches;
 mod floods;
 mod format_7;
 mod formats;
