@@ -16,6 +16,7 @@ mod older_bytes;
 mod owner;
 mod pace;
 mod parking;
+mod peak;
 mod read_errors;
 mod rig;
 mod space;
