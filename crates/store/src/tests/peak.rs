@@ -171,3 +171,17 @@ fn the_sweep_does_not_take_its_own_queue_for_a_distant_disk() {
     assert_eq!(figures.refused, Duration::ZERO);
     assert!(figures.p99() < Duration::from_millis(10), "{:?}", figures.p99());
 }
+
+/// Q99. A diverged node has the writes of both sides, and so the disk has little time for the sweep.
+#[test]
+fn no_write_is_rationed_while_most_of_the_log_is_overwritten() {
+    let mut peak = Peak::new(2, 1.3);
+    let volume = peak.rig.store.contents().volume();
+    peak.run(&[volume], 24);
+    let replica = peak.rig.store.branch(volume);
+    for versions in [&[volume, replica][..], &[volume]] {
+        let figures = peak.run(versions, 24 * versions.len() as u32);
+        assert_eq!(figures.refused, Duration::ZERO);
+        assert!(figures.p99() < Duration::from_millis(25), "{:?}", figures.p99());
+    }
+}
