@@ -76,20 +76,30 @@ pub(crate) fn cells(blocks: u64, awaited: u64, contents: &Contents, tuning: &Tun
     let for_trims = if contents.versions.others.is_empty() { 0 } else { segments };
     let step = CELLS_IN_TRANSIT + segments / 16;
     let wanted = least + for_trims + step;
-    Need { least, wanted, stock: 0, steps: [1, step], most: [wanted, 2 * (wanted + segments)] }
+    // Without a cell for each segment, the log could take only a few writes at a time.
+    let kept = wanted.max(cells_for(segments, contents, tuning) + step);
+    Need { least, wanted, stock: 0, steps: [1, step], most: [kept, 2 * (wanted + segments)] }
 }
 
-/// `puts` is the most that the recent changes have had of late.
-pub(crate) fn slots(blocks: u64, puts: u64, contents: &Contents, tuning: &Tuning) -> Need {
+/// `puts` is the most that the recent changes have had of late. While the map `lacks_cells`, no write could use
+/// many slots, so few are kept ready.
+pub(crate) fn slots(
+    blocks: u64,
+    puts: u64,
+    lacks_cells: bool,
+    contents: &Contents,
+    tuning: &Tuning,
+) -> Need {
     let least_step = u64::from(tuning.growth_blocks);
+    let ready = if lacks_cells { least_step / 8 } else { least_step };
     let step = (contents.used_slots() / 512).max(puts / 4).clamp(least_step, MAX_STEP_BLOCKS);
-    let least = contents.recent.counts.puts + blocks.max(least_step / 2);
+    let least = contents.recent.counts.puts + blocks.max(ready / 2);
     let wanted = least.max(contents.recent.counts.puts + step / 2);
     Need {
         least,
         wanted,
         stock: 0,
         steps: [least_step.min(contents.geometry().zone_blocks.into()), step],
-        most: [least + least_step, wanted.max(puts) + 2 * step],
+        most: [least + ready, wanted.max(puts) + 2 * step],
     }
 }

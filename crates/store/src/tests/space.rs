@@ -262,3 +262,33 @@ fn the_blocks_that_very_many_trims_set_apart_are_counted_before_the_sweep() {
     trim(&mut rig, crate::BlockSet::from_iter((0..1 << 16).step_by(2)));
     assert!((500..=1000).contains(&rig.store.contents().most_apart_from_volume(copy)));
 }
+
+/// Q96. Without a free cell for each segment, the log takes only a few writes at a time.
+#[test]
+fn a_disk_that_has_been_full_takes_as_many_writes_at_once_as_it_has_slots_for() {
+    let mut rig = Rig::new(1 << 16, Tuning { growth_blocks: 128, ..Tuning::tiny() });
+    rig.disk.capacity = Some(rig.disk.allocated() + 3000);
+    let mut blocks = 0;
+    while rig.has_room(1) {
+        rig.write([(blocks, 1)]);
+        blocks += 1;
+    }
+    trim(&mut rig, crate::BlockSet::from_iter((0..blocks).step_by(8).take(100)));
+    rig.pass(Duration::from_secs(2));
+    assert!(rig.has_room(40));
+}
+
+/// Q96.
+#[test]
+fn idle_slots_give_way_to_a_map_that_has_no_room() {
+    let mut rig = Rig::new(1 << 30, Tuning { growth_blocks: 1000, ..Tuning::tiny() });
+    rig.pass(Duration::from_secs(1));
+    rig.disk.capacity = Some(rig.disk.allocated());
+    let mut blocks = 0;
+    while rig.has_room(1) {
+        rig.write([(blocks << 10, 1)]);
+        blocks += 1;
+    }
+    let idle = rig.store.contents.free.slots();
+    assert!(idle < 100, "it refuses a write after {blocks}, with {idle} idle slots");
+}
