@@ -22,6 +22,9 @@ impl Versions {
         let (version, Some(&(first, _))) = (self.checked(to), data.first()) else {
             return Way::Log;
         };
+        if self.fetch_awaits_room() {
+            return Way::Later;
+        }
         self.log.store_mut().way_to_fetch(version, first, data.len())
     }
 

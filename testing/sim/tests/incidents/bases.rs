@@ -221,6 +221,21 @@ fn a_full_disk_gives_up_its_base_before_a_snapshot_or_a_sale_and_says_so() {
     assert_base(&mut pair, B, on_b, &base);
 }
 
+/// Q95. Each disk has room for the volume and the replica, but not for the base as well.
+#[test]
+fn a_base_gives_way_to_the_replica_before_any_disk_counts_as_full() {
+    let setup = Setup { reserve_blocks: Some(20), ..Setup::new(1, Layout::dense(600)) };
+    let (mut pair, all) = (filled_with(setup), Vec::from_iter(0..600));
+    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, Some(1000)));
+    pair.split_writing(A, &all, &all);
+    pair.run_for(millis(1000));
+    heal_until_both_versions_are_whole(&mut pair);
+    assert!(!crate::noticed(&mut pair, |it| matches!(it, Notice::DiskFull)));
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    assert_eq!(only_copy(&pair, A).base, BaseInfo::GivenUp);
+}
+
 #[track_caller]
 fn assert_no_base_before_or_after_resolve(mut pair: Pair, winner: Side) {
     heal_until_both_versions_are_whole(&mut pair);
