@@ -16,6 +16,7 @@ The sweep kept 16 operations going until it was late, and 128 at most. At 2.5 ms
 
 In the store's model of that disk, at 16,000 writes/s, the log ran short after 690 turns before. Now the sweep is never in arrears, and no write waits after the first second.
 It was not run on real daemons. A distant disk with a cache has a quick read now and then, and gets its depth only from the arrears, as before.
+On a saturated disk the quickest read proved to have a queue too: see [no-backlog](no-backlog.md).
 
 ## The tail
 
