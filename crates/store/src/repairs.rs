@@ -2,6 +2,9 @@
 //!
 //! The data may have moved since it was read. So a repair waits until no visit has its block, keeps
 //! visits away, looks the block up again, and writes wherever it should be and fails its checksum.
+//!
+//! A slot that a visit has [left without its data](crate::unmoved) is written even if it reads right. An earlier
+//! try of that visit may have written it, and a refused sync may have left that write only in the cache.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,7 +16,7 @@ use super::io::{Io, Reader, Writer, write_durably};
 use super::map::Map;
 use super::reads::Reads;
 use super::rules::Rule;
-use crate::disk::Outcome;
+use crate::disk::{File, Outcome};
 use crate::{ReadId, checksum};
 
 struct Repair {
@@ -24,6 +27,7 @@ struct Repair {
     /// See [`Reads::hold`]. It has one once it has begun.
     hold: Option<ReadId>,
     places: Vec<Address>,
+    is_unmoved: bool,
     writes_left: usize,
 }
 
@@ -36,9 +40,9 @@ pub(crate) struct Repairs {
 
 impl Repairs {
     pub(crate) fn add(&mut self, id: ReadId, (block, checksum): Name, offers: Vec<Bytes>) {
-        let places = Vec::new();
-        self.pending
-            .insert(id, Repair { block, checksum, offers, hold: None, places, writes_left: 0 });
+        let (hold, places, is_unmoved, writes_left) = Default::default();
+        let repair = Repair { block, checksum, offers, hold, places, is_unmoved, writes_left };
+        self.pending.insert(id, repair);
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -68,9 +72,11 @@ impl Repairs {
                 needless.push(id);
                 continue;
             }
-            let mut addresses = places.clone();
+            let (mut addresses, left) =
+                (places.clone(), map.contents.left_at((repair.block, repair.checksum)));
+            repair.is_unmoved = !left.is_empty();
             if repair.offers.is_empty() {
-                addresses.extend(map.contents.left_at((repair.block, repair.checksum)));
+                addresses.extend(left);
             }
             io.gather(Reader::Repair(id), addresses);
             (repair.hold, repair.places) = (Some(reads.hold()), places);
@@ -89,21 +95,22 @@ impl Repairs {
         let is_right = |it: &&Bytes| checksum(repair.block, it) == repair.checksum;
         let (found, left) = found.split_at(repair.places.len());
         let sound = Vec::from_iter(found.iter().flatten().filter(is_right));
-        if sound.len() == found.len() {
-            return self.finish(id, true, reads);
-        }
         let mut offers =
             BTreeSet::from_iter(repair.offers.iter().chain(left.iter().flatten().filter(is_right)));
         // Two versions may differ, and have one checksum. The damaged one is not the one that can be read.
         if offers.len() > 1 {
             offers.retain(|it| !sound.contains(it));
         }
-        let Some(data) = offers.pop_first().filter(|_| offers.is_empty()) else {
+        let offer = offers.pop_first().filter(|_| offers.is_empty());
+        if offer.is_none() && sound.len() < found.len() {
             return self.finish(id, false, reads);
-        };
-        for (&place, _) in
-            repair.places.iter().zip(found).filter(|it| !it.1.iter().any(|it| is_right(&it)))
-        {
+        }
+        for (&place, found) in repair.places.iter().zip(found) {
+            let data = match found.iter().find(is_right) {
+                None => offer,
+                own => own.filter(|_| repair.is_unmoved && place.file != File::Log),
+            };
+            let Some(data) = data else { continue };
             io.insist(Writer::Repair(id), write_durably(place, vec![data.clone()]));
             repair.writes_left += 1;
         }

@@ -380,8 +380,8 @@ fn a_store_with_twins_agrees_with_its_model_through_bad_stretches_too() {
     assert!(stretches > 100, "only {stretches} stretches struck");
 }
 
+/// A visit writes a slot, its sync is refused, and the log's block goes bad before the second try.
 #[test]
-#[should_panic(expected = "block 140002 is lost")]
 fn a_block_that_was_repaired_in_the_log_stays_sound() {
     run(1_000_002_507);
 }
