@@ -4,7 +4,10 @@ use twinvol_mirror::{Export, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Pair, WriteId};
 
-use crate::{filled_pair, heals_into_divergence, is_switch, millis, until_notice};
+use crate::{
+    diverged_pair, filled_pair, heal_until_both_versions_are_whole, heals_into_divergence,
+    is_switch, millis, until_notice,
+};
 
 /// `side` is paused, with a read of block 1 and a write in its sockets. Its peer has sold `sale` there.
 #[track_caller]
@@ -98,5 +101,28 @@ fn the_calls_of_a_copy_of_the_peer_do_not_end_a_link_that_works() {
             pair.run_for(millis(50));
         }
         assert_eq!(pair.status(side).counters.separations_total, 0);
+    }
+}
+
+/// Q219. The write that it could not record has begun a generation, which the disk does not know when it is back.
+#[test]
+fn a_node_that_was_given_its_disk_again_and_has_written_nothing_since_looks_for_its_peer() {
+    for (side, seed) in Side::BOTH.into_iter().flat_map(|side| (0..8).map(move |it| (side, it))) {
+        let mut pair = diverged_pair(seed);
+        pair.separate();
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.refuse_on_disk(side, 100);
+        assert!(pair.try_write(side, 4).is_err());
+        pair.run_for(millis(100));
+        pair.separate();
+        pair.refuse_on_disk(side, 0);
+        assert!(pair.attach(side, false));
+        pair.read(side, 1);
+        pair.pause(side, true);
+        pair.run_for(millis(1000));
+        pair.pause(side, false);
+        let woke = pair.now();
+        pair.write(side, 5);
+        assert!(pair.now() > woke + millis(1500), "it has not looked for its peer");
     }
 }
