@@ -1,6 +1,6 @@
 # Q217: With two values of `link_timeout`, a late write destroys a newer one
 
-Status: fixed, but for two cases
+Status: fixed, but beside an earlier release
 Found by: an independent tester.
 
 ## How it showed
@@ -16,10 +16,12 @@ A node beat its heart, and judged its pauses, by its own value. But its peer goe
 A pulse tells a value that is not the default, and the peer answers with its own. Heartbeats and pauses then go by the shorter. Beside an earlier release, which tells nothing, the bug stays: keep the values equal there.
 
 A second tester showed that the next heartbeat was still due by the longer value, just after a start. It is now brought forward.
-Still open, with no test: if the peer's value is lowered during a pause of over 5 s, the node that wakes can read old data. A pause should count from the 5 s of the longest lease.
+The peer's value can also be lowered during a pause, and then only its lease of 5 s holds it back. So a node that has stood still for most of a lease looks for its peer if the link then ends.
+A write that the memo holds up now becomes late by the shorter value too. That has no test of its own.
 
 **Cost:** one optional field in the pulse, which a pair with the defaults never sends.
 
 ## Test
 
-`a_node_judges_its_pause_by_its_peers_shorter_link_timeout`, `a_node_beats_faster_as_soon_as_it_hears_of_a_shorter_link_timeout`.
+`a_node_judges_its_pause_by_its_peers_shorter_link_timeout`, `a_node_beats_faster_as_soon_as_it_hears_of_a_shorter_link_timeout`,
+`a_node_looks_for_its_peer_if_that_ones_link_timeout_was_lowered_during_its_pause`.

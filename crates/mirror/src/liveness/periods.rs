@@ -97,6 +97,12 @@ impl Periods {
         (peers_patience / 4 * 3).max(Duration::from_millis(8)).min(self.late())
     }
 
+    /// A pause counts from then on, however long the timeouts are. The peer's may be lowered meanwhile, and
+    /// then only its lease holds it back.
+    pub(crate) fn half_lease(self) -> Duration {
+        self.lease() / 2
+    }
+
     /// An event is judged by a time that is at most this much too early. It is a small part of the grace.
     pub(crate) fn longest_turn(self) -> Duration {
         self.grace() / 8

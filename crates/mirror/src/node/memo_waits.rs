@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use crate::api::SaveId;
+use crate::liveness::Periods;
 use crate::versions::Versions;
 use crate::writes::Writes;
 
@@ -53,20 +54,20 @@ impl MemoWaits {
         &mut self,
         versions: &mut Versions,
         writes: &Writes,
-        now: Duration,
+        (now, periods): (Duration, Periods),
         needs_probe: bool,
         follows: bool,
     ) -> Findings {
         let is_queued = writes.oldest_queued().is_some();
         let probe = match is_queued {
-            true => self.advance_probe(versions, now, needs_probe),
+            true => self.advance_probe(versions, (now, periods), needs_probe),
             false => {
                 self.probe = Probe::Unneeded;
                 Delay::None
             }
         };
         let is_held = writes.waits_for_trials_memo();
-        let trial = Delay::of(versions, now, self.behind_trial_since, !is_held);
+        let trial = Delay::of(periods, now, self.behind_trial_since, !is_held);
         self.behind_trial_since = is_held.then(|| self.behind_trial_since.unwrap_or(now));
         Findings {
             is_stalled: probe != Delay::None || trial != Delay::None,
@@ -76,7 +77,12 @@ impl MemoWaits {
         }
     }
 
-    fn advance_probe(&mut self, versions: &mut Versions, now: Duration, is_needed: bool) -> Delay {
+    fn advance_probe(
+        &mut self,
+        versions: &mut Versions,
+        (now, periods): (Duration, Periods),
+        is_needed: bool,
+    ) -> Delay {
         if is_needed && matches!(self.probe, Probe::Unneeded) {
             self.probe = Probe::Saving { save: versions.save_watermark(), since: now };
         }
@@ -85,13 +91,13 @@ impl MemoWaits {
         if has_passed {
             self.probe = Probe::Passed;
         }
-        Delay::of(versions, now, Some(since), has_passed)
+        Delay::of(periods, now, Some(since), has_passed)
     }
 }
 
 impl Delay {
-    fn of(versions: &Versions, now: Duration, since: Option<Duration>, has_ended: bool) -> Delay {
-        match since.is_some_and(|since| now > since + versions.config().periods().late()) {
+    fn of(periods: Periods, now: Duration, since: Option<Duration>, has_ended: bool) -> Delay {
+        match since.is_some_and(|since| now > since + periods.late()) {
             false => Delay::None,
             true if has_ended => Delay::Ended,
             true => Delay::Lasts,

@@ -181,3 +181,29 @@ fn a_node_beats_faster_as_soon_as_it_hears_of_a_shorter_link_timeout() {
     }
     assert!(sent_by_b[30..].iter().any(|&it| it > 0), "{sent_by_b:?}");
 }
+
+/// Q217. Only the lease then holds its peer back, and that lasts for five seconds.
+#[test]
+fn a_node_looks_for_its_peer_if_that_ones_link_timeout_was_lowered_during_its_pause() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&with_link_timeout(120.0));
+    depot.nodes[A].retune(depot.now, &with_link_timeout(0.7));
+    let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+    depot.nodes[A]
+        .handle(depot.now, Event::Request { id: 1, client: 1, sent_after: depot.now, request });
+    for _ in 0..1200 {
+        depot.now += millis(5);
+        depot.turn(A, depot.now, &mut |_, _| None);
+    }
+    assert!(depot.reply.take().is_some(), "A has not written alone");
+
+    let (link, node) = (depot.link, &mut depot.nodes[B]);
+    node.handle(depot.now, Event::LinkDown(link));
+    let request = Request::Read { export: Export::Volume, offset: 0, length: 1 };
+    node.handle(depot.now, Event::Request { id: 2, client: 1, sent_after: depot.now, request });
+    node.handle(depot.now, Event::LinkRead { by: depot.now });
+    for _ in 0..100 {
+        depot.now += millis(5);
+        depot.turn(B, depot.now, &mut |_, _| None);
+    }
+    assert_eq!(depot.reply, None, "it has answered without looking for its peer");
+}
