@@ -2,6 +2,8 @@
 //!
 //! Holes are read again and again. A note counts those that the log has, and only more than that are news.
 
+use std::ops::Range;
+
 use twinvol_store::{Block, BlockSet, Set};
 
 use super::notes::{self, LOGGED_HOLES};
@@ -57,6 +59,15 @@ impl Versions {
         let mut damaged = read.iter().filter(|block| block.data.is_none());
         if damaged.any(|block| sets.iter().all(|set| set.contains(block.number))) {
             self.audit_holes(is_retry);
+        }
+    }
+
+    /// These blocks of the volume are about to be written. News that waits for the next pass over the holes
+    /// would not last until then, since it is only a count.
+    pub(super) fn audit_holes_under(&mut self, blocks: Range<u32>) {
+        let (lost, unsent) = (self.set(Set::Lost(self.volume())), self.set(Set::Unsent));
+        if lost.intersects(blocks) && lost.ranges().any(|it| unsent.intersects(it)) {
+            self.audit_holes(true);
         }
     }
 

@@ -161,3 +161,20 @@ fn a_log_that_takes_nothing_stops_decisions_in_the_end_but_never_writes() {
         pair.write(side, 2);
     }
 }
+
+/// Q242. News of the second waits for the next pass over the holes, and either write would hide it from that.
+#[test]
+fn a_second_lone_sale_that_goes_bad_is_logged_although_one_is_written_over_at_once() {
+    for overwritten in [1, 2] {
+        let mut pair = Pair::level_with(audited(1));
+        pair.split_writing(Side::A, &[1, 2, 3], &[]);
+        pair.run_for(crate::millis(3000));
+        assert!([1, 2].iter().all(|&block| pair.damage_block(Side::A, block, true)));
+        for block in [1, 2] {
+            assert!(pair.try_read(Side::A, Export::Volume, block).is_err());
+        }
+        pair.write(Side::A, overwritten);
+        pair.run_for(crate::millis(3000));
+        assert_eq!(count(&pair, Side::A, |it| matches!(it, Act::Lost { blocks: 2 })), 1);
+    }
+}
