@@ -1,22 +1,30 @@
 # Q218: A restore that the memo's times do not show lets a guest back
 
-Status: open
+Status: fixed, but for a limit
 Found by: an independent tester.
 
-## How it shows
+## How it showed
 
 A guest with a ticket sells in a cut, and its node is restored to earlier in that cut. The system disk comes from an image and `data/` from files, or the clock is behind the last meeting.
 Health says `WRITES_MAY_BE_LOST`, but the guest reads old data and writes on.
 
 ## Cause
 
-[Q5](Q05-a-restored-node-lets-a-guest-back.md)'s fix fences only if the memo looks like a copy, and that rests on file times.
+[Q5](Q05-a-restored-node-lets-a-guest-back.md)'s fix fenced only if the memo looked like a copy, and that rests on file times.
 
-## What was tried
+## Fix
 
-Its first form fenced whenever the store's files were copies, and caught both cases. But it also fenced a guest after a plain move of the data.
-Not yet tried: to fence whenever a possible loss of this node's own writes is raised.
+A node also fences if the store's files are copies. That is when its peer reports a possible loss, too.
+
+Q5's first form did the same, and was narrowed because it fenced a guest after a plain move of the data. But that move leaves the same bytes as this restore:
+copied data beside a memo that looks original. One of the two must be judged wrongly, and a stale cache can ruin a file system.
+
+**Cost:** a client that waits through a move of the data must be started again.
+
+## What is left
+
+If both disks come from images, or the memo comes from an image or has a clock that is behind beside an empty data disk, nothing shows the restore unless the peer has heard of later writes.
 
 ## Test
 
-None yet.
+`copied_data_beside_an_image_of_the_memos_disk_lets_no_client_back`.

@@ -14,14 +14,12 @@ impl Versions {
         if hold.is_empty() { Ok(T::default()) } else { T::load(hold) }
     }
 
-    /// At a start. The memo has the record of the clients' caches, so copied data beside the true memo hides nothing.
+    /// At a start.
     pub(crate) fn memo_may_be_a_copy(&self) -> bool {
         let born = self.config.memo_born;
         let is_younger_than_its_saves =
             self.memo().had_volume() && born.is_some_and(|it| it > self.found_memo_number);
-        let has_been_met = born.is_some_and(|it| self.memo().has_met_peer_since(it));
-        (is_younger_than_its_saves && !self.memo().has_lost_memo())
-            || (self.has_moved() && !has_been_met)
+        is_younger_than_its_saves && !self.memo().has_lost_memo()
     }
 
     /// Once for a store that has run elsewhere, as soon as that counts.
