@@ -28,14 +28,15 @@ Naming the memo's birth in the stamp misses a restore in place. Holding its time
 ## What it cannot do
 
 [N123](N123-a-backup-that-is-written-over-the-files.md)'s limit remains: both files are put back while the clock shows the time of their last save. It now also takes a crash within a second of the first save after the backup, or a disk with no room for a new inode. Only a new inode for every save would part that from a crash.
-A backup of 0.3.0 has no mark, and for it that moment is 12 s wide. For one from 0.2.0, whose stamp has no floor, it is 25 hours.
+A backup of 0.3.0 has no mark, and for it that moment is 12 s wide if the machine is restarted, or its clock set, between the restore and the start. Otherwise the stamp's time is of this boot, and so no power loss has taken it back. For one from 0.2.0, whose stamp has no floor, it is 25 hours.
 A file system with neither birth times nor file handles cannot prove a clean stop. ext4 and XFS always have handles.
 
 ## Tests
 
 These fail without their part of the fix: `a_backup_is_recognised_on_a_file_system_without_birth_times`, `a_cold_backup_that_is_of_files_without_birth_times` and two that begin `a_backup_that_is_put_back_while_the_clock`. The attribute has no test.
-A third, `a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too`, builds a stamp of 0.3.0, and is expected to fail.
+A third, `a_backup_that_is_put_back_while_the_clock_is_five_seconds_behind_is_found_too`, builds a stamp of 0.3.0.
 
 ## Cost
 
 One save in 10 s waits for one more sync, with the journal of the memo's file system. The stamp has a fourth field, which 0.2.0 passes over.
+If 0.3.0 loses power and this release makes the next start, a clock that is behind can raise a needless `MEMO_LOST`.

@@ -3,7 +3,10 @@
 use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
+
 use crate::disk::changed_at;
+use crate::units::unix_time;
 
 /// A sequence is so many for each microsecond. Others are only counted on, and give no time.
 pub(super) const TICKS: u64 = 1 << 10;
@@ -16,6 +19,11 @@ const MOST_LAG: Duration = Duration::from_secs(25 * 3600);
 
 pub(super) fn written_at(file: &fs::Metadata) -> Option<Duration> {
     file.modified().ok()?.duration_since(UNIX_EPOCH).ok()
+}
+
+/// By the clock as it is set now.
+pub(super) fn booted_at() -> Duration {
+    unix_time().saturating_sub(clock_gettime(ClockId::Boottime).try_into().unwrap_or_default())
 }
 
 pub(super) fn time_of(sequence: u64) -> Duration {
