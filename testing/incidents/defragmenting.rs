@@ -68,3 +68,27 @@ fn sales_outlast_e4defrag_and_a_power_loss() {
     pair.b.stop();
     reports.iter().for_each(|it| assert_mentions(it, SKIPPED));
 }
+
+/// `e4defrag` opens a file for writing, looks for a lock, and keeps the file open until it has moved it.
+#[test]
+fn a_start_waits_while_one_of_its_files_may_be_being_moved() {
+    let disk = UnbackedDisk::new();
+    let pair = depot().size_bytes(16 * MIB).init();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    fs::create_dir(disk.join("data")).unwrap();
+    std::os::unix::fs::symlink(disk.join("data"), data_dir(&pair.b)).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    let record = Record::written(&pair.b, 0..10);
+    pair.b.stop();
+
+    let log = File::options().write(true).open(disk.join("data/log")).unwrap();
+    pair.b.spawn();
+    let waits = || pair.b.log_tail(5).contains("open for writing; waiting");
+    twinvol_rig::wait_until("it waits or serves", || waits() || pair.b.try_status().is_some());
+    assert!(waits(), "it has started under a program that may be moving its log");
+    drop(log);
+    pair.wait_for("connected");
+    record.assert_on(&pair.b);
+    pair.b.stop();
+}
