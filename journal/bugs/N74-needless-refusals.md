@@ -46,6 +46,13 @@ The follower cannot tell from a hello which of those writes are in doubt, and on
 The loser is paused just as it has switched to a promoted volume, and the link is reset, so the winner hears of the decision only at the next meeting. A write that sat through that pause gets EIO, although nobody has written its block meanwhile (seed 1434, `a-loser-is-paused-as-it-switches`).
 74529b7 does the same. Nothing changes on either disk. The rule that refuses it has not been traced.
 
+## A write gives way to an old disk's discard
+
+A leader's hung memo held up a meeting, which made its waiting writes late. Its peer had just been restored, and the backup named holes that it had discarded seconds before. The leader refused its writes there
+(seed 25000000000098 `--restores --with trims,early-writes`).
+This is mended: a node ignores the discards of an outdated disk that is from before it last saw that peer (`meeting/met.rs`). `schedules_keep_every_promise_when_a_replica_is_ahead_of_its_source` fails without that.
+A hello does not date discards, so a current peer's older ones could still cost such a refusal. The oracle does not allow that, and 1,500 aimed runs did not show it.
+
 ## Tests
 
 The stories that still fail, such as `a-doubt-copy-with-no-doubt`, have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_failure` demands their failure.

@@ -91,9 +91,12 @@ impl Met {
         self.hello.volume.replicas_base.as_ref()
     }
 
-    /// See [`Versions::spared_since_level`].
+    /// See [`Versions::spared_since_level`]. An outdated disk discards nothing. So if that is from before this
+    /// node last saw it, so are its discards, and they are no news.
     pub(crate) fn spared_by_peer(&self, versions: &Versions) -> Option<BlockSet> {
-        self.hello.spared.as_ref().map(|it| it.blocks(versions))
+        let lacked = versions.history().surely_lacked(&self.peers_tip, versions.seen_on_peer());
+        let is_old = lacked.is_some() && !self.hello.memo.has_watermark && !self.has_promoted[1];
+        self.hello.spared.as_ref().filter(|_| !is_old).map(|it| it.blocks(versions))
     }
 
     pub(crate) fn remade_by_peer(&self) -> Option<&[u64]> {
