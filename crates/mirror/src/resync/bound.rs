@@ -77,14 +77,18 @@ impl Bound {
     /// Takes the writes of a lull. `is_least_pace`: there was no more resync before it either.
     pub(super) fn learn(&mut self, tally: Tally, is_least_pace: bool) {
         let Some(slowest) = tally.slowest else { return };
-        if !self.in_lulls.0.is_empty() {
-            self.shares = SHARES.min(self.shares + 1);
-            self.late_anyway += (tally.late_share() - self.late_anyway) / self.shares;
-        }
+        self.count_as_late_anyway(tally);
         if is_least_pace || self.ceiling.is_none() {
             self.ceiling = Some(self.at_least_pace.add(slowest) * 5 / 4);
         }
         self.learnt = 2 * self.in_lulls.add(slowest).min(self.ceiling.unwrap_or_default());
+    }
+
+    pub(super) fn count_as_late_anyway(&mut self, tally: Tally) {
+        if tally.slowest.is_some() && !self.in_lulls.0.is_empty() {
+            self.shares = SHARES.min(self.shares + 1);
+            self.late_anyway += (tally.late_share() - self.late_anyway) / self.shares;
+        }
     }
 
     /// Takes any write.
@@ -103,9 +107,9 @@ impl Bound {
         GOAL.max(self.learnt)
     }
 
-    /// The share of writes that may be late: half as many again as are late anyway. More than a quarter of
+    /// The share of writes that may be late: twice as many as are late anyway. More than a quarter of
     /// those means that the bound has yet to catch up, or is at its ceiling.
     pub(super) fn allowance(&self) -> i32 {
-        TAIL + self.late_anyway.min(ALL / 4) * 3 / 2
+        TAIL + self.late_anyway.min(ALL / 4) * 2
     }
 }
