@@ -63,7 +63,8 @@ impl Marks {
             true => in_flight.intersection(versions.changed()).union(versions.set(Set::Unsent)),
             false => versions.changed().clone(),
         };
-        let is_exact = marks_hold && versions.must_count_changed();
+        let is_exact =
+            marks_hold && versions.must_count_changed() && !met.has_ample_room(&met.theirs);
         let known_holes = versions.holes_handed_over.filter(|_| are_kept);
         let untallied = if known_holes.is_some() { &changed } else { versions.changed() }.clone();
         let tally = marks_hold.then(|| {

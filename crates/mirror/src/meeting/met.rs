@@ -49,6 +49,13 @@ impl Met {
         have_disks && !matches!(self.verdict, Verdict::Refuse(_))
     }
 
+    /// That node has room for all changed blocks, and an eighth more. To count which of them are trimmed would then only
+    /// delay the resync, on a full volume by minutes.
+    pub(crate) fn has_ample_room(&self, node: &Standing) -> bool {
+        let changed = self.ours.changed_blocks.saturating_add(self.theirs.changed_blocks);
+        node.spare_blocks.is_some_and(|it| it / 9 * 8 >= changed)
+    }
+
     pub(super) fn new(
         versions: &Versions,
         our_hello: &Hello,

@@ -66,5 +66,6 @@ pub(super) fn standing(
             && !versions.lone_imports(tip).contains(&true),
         changed_blocks: versions.changed_blocks(),
         resync_limit,
+        spare_blocks: Some(versions.spare_blocks()),
     }
 }

@@ -104,6 +104,9 @@ pub(crate) struct Standing {
     pub(crate) changed_blocks: u64,
     #[n(16)]
     pub(crate) resync_limit: ResyncLimit,
+    /// What its disk could take beside its reserve.
+    #[n(17)]
+    pub(crate) spare_blocks: Option<u64>,
 }
 
 /// The generation in which a side began to write. Only ever shown to people.
