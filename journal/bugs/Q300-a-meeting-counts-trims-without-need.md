@@ -9,7 +9,7 @@ Both nodes of a diverged pair crashed halfway through the fetch. Their next meet
 
 ## Cause
 
-Since [Q13](Q13-scattered-trims-in-a-cut-keep-the-pair-apart.md), a node that has restarted or trimmed counts its changed blocks in the map. Where those were under all of a page's rows, each
+Since [Q13](Q13-scattered-trims-keep-the-pair-apart.md), a node that has restarted or trimmed counts its changed blocks in the map. Where those were under all of a page's rows, each
 was looked up by itself, 1,024 in a turn of 10 ms. On a full volume that is always so.
 
 ## Fix
