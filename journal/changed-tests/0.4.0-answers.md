@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: deletes that wait, receipts, and three mends
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-fourth-check.md).
 
 ## [Deletes wait beside any conflict](../recover-deletes.md)
 

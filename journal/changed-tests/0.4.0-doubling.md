@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: a resync may double the latency
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-fourth-check.md).
 
 The rule for a resync was decided anew: it may double the p99 that the sales have without it, and keeps a share of the disk under any load ([Q92](../bugs/Q92-a-resync-yields-to-waits-that-it-does-not-cause.md)).
 These unit tests of `resync/pacer.rs` stated the old rule, a quarter more and nothing in an overload.

@@ -1,6 +1,6 @@
 # Tests that changed with Q216, Q218 and K16
 
-Not yet checked independently.
+[Checked by somebody who did not write it](0.4.0-fourth-check.md).
 
 - `a_ticket_outlasts_a_move_of_the_data_alone` is now `copied_data_beside_an_image_of_the_memos_disk_lets_no_client_back`. It takes the same steps, and demands that the ticket is void.
   Those steps leave the same bytes as the restore of [Q218](../bugs/Q218-a-restore-that-no-time-shows-lets-a-guest-back.md).

@@ -1,6 +1,6 @@
 # Tests that changed with Q91
 
-Not yet checked independently. No limit, timing, workload or seed has changed.
+[Checked by somebody who did not write it](0.4.0-fourth-check.md). No limit, timing, workload or seed has changed.
 
 | Test | Change |
 |---|---|
