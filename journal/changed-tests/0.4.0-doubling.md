@@ -12,3 +12,6 @@ These unit tests of `resync/pacer.rs` stated the old rule, a quarter more and no
 | `a_resync_yields_to_a_long_queue_of_writes_and_earns_no_blocks_by_it` | It is now `a_resync_yields_all_but_its_fifth_to_a_long_queue_of_writes`, and demands exactly that fifth |
 | That one, and `a_long_queue_is_seen_though_its_writes_all_end_in_one_turn` | Each begins with one quick write. Without any, its world is a slow disk, which is no overload |
 | `batches_stay_small_for_a_while_after_a_slow_one` | It asks `sizes` for the same figures |
+
+After the check, `a_queue_that_has_stood_for_ten_minutes_is_the_usual` states what then happens, and two golden samples have their earlier bytes again. The limits at 5 ms a lot stay:
+a lull still has one lot under way, so the pacer doubles the latency beside that lot.
