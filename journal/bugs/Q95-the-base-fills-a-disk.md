@@ -1,6 +1,6 @@
 # Q95: The base fills a disk of the advised size
 
-Status: fixed
+Status: fixed, except beside a snapshot from before the divergence
 Found by: an independent tester.
 
 ## How it showed
@@ -18,6 +18,30 @@ While the sweep is freeing a dropped version, a fetch waits at twice the reserve
 
 **Cost:** none. The base went in this case before too. Snapshots still give way only after the disk has counted as full.
 
-## Test
+## What the first fix missed
 
-`a_base_gives_way_to_the_replica_before_any_disk_counts_as_full`.
+The same tester then found two more cases. Both are older than that fix.
+
+- **A second cut.** A small divergence was fetched, and in a second cut both sides overwrote the volume. Both nodes said `DISK_FULL` for good, fetched nothing and refused `resolve`.
+- **Writes while the link is up.** A replica that fitted at first outgrew the room, and the disk counted as full until the base had gone.
+
+Once a divergence is proved, its base is a second version beside the cut, and the fix gave up only the cut. The count that a full disk makes found nothing to gain either: the replica
+shares the base's blocks until it has replaced them, and it could not begin to.
+
+Now the cut goes, and then the base of the sides, if the replica fits without them. A fetch or a peer's write that reaches the reserve asks the same before it calls the disk full.
+
+**Cost:** the base is `given_up` after such a second cut. It keeps no write safe. Nothing else is given up.
+
+## Still open
+
+A snapshot from before the divergence shares those blocks in the same way, and both nodes then stay full. Nothing is lost. The way out is to give both disks more room.
+To release the snapshot is not enough: it stays as a spare, for repairs, until the fetch is over.
+
+The rule for bases was not extended to snapshots. It adds up a bound for each version, so it counts shared blocks many times, and would destroy snapshots that could stay.
+Nor was it extended to spares, since one may have the only sound instance of a block.
+The exact count in `tally.rs` should instead leave out the replica's missing blocks, and the pair should meet again after each drop.
+
+## Tests
+
+`a_base_gives_way_to_the_replica_before_any_disk_counts_as_full`, `a_base_gives_way_to_the_replica_after_a_second_cut` and `a_base_gives_way_to_a_replica_that_grows_while_the_link_is_up`.
+`a_snapshot_gives_way_to_the_replica_after_a_second_cut` is an expected failure.

@@ -236,6 +236,79 @@ fn a_base_gives_way_to_the_replica_before_any_disk_counts_as_full() {
     assert_eq!(only_copy(&pair, A).base, BaseInfo::GivenUp);
 }
 
+/// The same disks, and a divergence of one block that both have fetched.
+fn diverged_without_room_for_base(has_snapshot: bool) -> (Pair, Vec<u32>) {
+    let setup = Setup { reserve_blocks: Some(20), ..Setup::new(1, Layout::dense(600)) };
+    let mut pair = filled_with(setup);
+    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, Some(1000)));
+    if has_snapshot {
+        pair.command(A, Command::Snapshot("night".into())).unwrap();
+    }
+    pair.split_writing(A, &[0], &[0]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.run_for(millis(1000));
+    (pair, Vec::from_iter(0..600))
+}
+
+#[track_caller]
+fn assert_both_versions_arrive_with_no_disk_full(mut pair: Pair) {
+    let [on_a, on_b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    heal_until_both_versions_are_whole(&mut pair);
+    assert!(!crate::noticed(&mut pair, |it| matches!(it, Notice::DiskFull)));
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    for side in Side::BOTH {
+        assert_eq!(volume(&mut pair, side), on_a);
+        assert_eq!(image(&mut pair, side, Export::Copy(copy)), on_b);
+    }
+}
+
+/// Q95. The replica shares the base's blocks, so it frees nothing at first to give that up.
+#[test]
+fn a_base_gives_way_to_the_replica_after_a_second_cut() {
+    let (mut pair, all) = diverged_without_room_for_base(false);
+    pair.split_writing(A, &all, &all);
+    pair.run_for(millis(1000));
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
+/// Q95.
+#[test]
+fn a_base_gives_way_to_a_replica_that_grows_while_the_link_is_up() {
+    let (mut pair, all) = diverged_without_room_for_base(false);
+    for block in all {
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, block));
+    }
+    pair.run_for(millis(1000));
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
+fn after_second_cut_beside_snapshot() -> Pair {
+    let (mut pair, all) = diverged_without_room_for_base(true);
+    pair.split_writing(A, &all, &all);
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    pair
+}
+
+/// Q95, still open. The snapshot shares its blocks with the replica too, and is never found to be in the way.
+#[test]
+#[should_panic(expected = "the disks stay full")]
+fn a_snapshot_gives_way_to_the_replica_after_a_second_cut() {
+    let pair = after_second_cut_beside_snapshot();
+    assert_eq!(pair.status(A).missing_blocks, 0, "the disks stay full");
+}
+
+/// The way out that the known issues give.
+#[test]
+fn a_replica_with_a_snapshot_in_its_way_is_fetched_once_the_disks_have_more_room() {
+    let mut pair = after_second_cut_beside_snapshot();
+    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
+    pair.run_for(millis(3000));
+    pair.take_notices();
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
 #[track_caller]
 fn assert_no_base_before_or_after_resolve(mut pair: Pair, winner: Side) {
     heal_until_both_versions_are_whole(&mut pair);
