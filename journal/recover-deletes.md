@@ -27,7 +27,7 @@ So it waits only if it has all that row's contents, or a value of it that at mos
 ## The cost
 
 - If both sides have sold with one series of numbers, or the application logs to the volume, all the loser's deletes are conflicts. The operator enters the voids by hand, and a purge is left to its next run.
-- So is an update of a numbered table's last rows, such as a counter that nothing refers to.
+- So is an update of a numbered table's last rows, unless it is [a plain counter](bugs/Q301-a-held-counter-stops-a-till.md).
 - An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no rare value with the row that it replaces, such as its JSON in an archive.
 - One more pass over the rows if a delete waits, and a hash in memory for each value of those rows. The time was not measured.
 

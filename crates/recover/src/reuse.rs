@@ -35,6 +35,8 @@ pub(crate) struct Suspects {
     sides: HashMap<Parent, [bool; 2]>,
     /// For each table, its key's column, and the keys that the loser updated above the last row that it kept.
     highest: HashMap<usize, (usize, HashSet<i64>)>,
+    /// The tables that gained and lost no row on the loser, while others gained some.
+    may_count: HashSet<usize>,
 }
 
 fn number(value: &value::Value) -> Option<i64> {
@@ -99,6 +101,7 @@ impl Suspects {
             carriers: find_carriers(plan),
             sides: HashMap::new(),
             highest: HashMap::new(),
+            may_count: HashSet::new(),
         };
         let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
         if plan.has_base && plan.tables.iter().any(|it| it.reuses_keys) {
@@ -121,7 +124,12 @@ impl Suspects {
 
     fn add_highest_updates(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
         let mut updated = vec![[Vec::new(), Vec::new()]; plan.tables.len()];
+        let (mut steady, mut has_new_rows) = (HashSet::from_iter(0..plan.tables.len()), false);
         Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
+            if base.is_empty() != sides[0].is_empty() {
+                steady.remove(&table);
+                has_new_rows |= base.is_empty();
+            }
             if base.is_empty() || !plan.tables[table].reuses_keys {
                 return Ok(());
             }
@@ -135,6 +143,9 @@ impl Suspects {
             }
             Ok(())
         })?;
+        if has_new_rows {
+            self.may_count = steady;
+        }
         for (table, sides) in updated.into_iter().enumerate() {
             if !sides[0].is_empty() {
                 let keys = sides[0].iter().map(|it| it.0).collect();
@@ -195,6 +206,18 @@ impl Suspects {
     pub(crate) fn seems_to_overwrite(&self, rows: &Rows) -> bool {
         let key = self.highest.get(&rows.table).zip(rows.before.as_ref());
         key.and_then(|((at, _), row)| self.of(rows.table, &row[*at])).is_some_and(|it| it.1[0])
+            && !self.is_counter(rows)
+    }
+
+    /// One whole number has risen beside new rows elsewhere. Held back, it would give out their numbers again.
+    fn is_counter(&self, rows: &Rows) -> bool {
+        let Some((before, after)) = rows.before.as_ref().zip(rows.after.as_ref()) else {
+            return false;
+        };
+        let changed = Vec::from_iter(before.iter().zip(after).filter(|it| it.0 != it.1));
+        let has_risen = |old, new| number(old).is_some_and(|old| number(new) > Some(old));
+        self.may_count.contains(&rows.table)
+            && matches!(changed[..], [(old, new)] if has_risen(old, new))
     }
 
     pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {

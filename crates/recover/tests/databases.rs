@@ -1384,6 +1384,84 @@ fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number()
     }
 }
 
+/// Q301.
+#[test]
+fn a_counter_goes_in_with_the_sales_that_it_has_numbered() {
+    let split = Split::sqlite(
+        "CREATE TABLE counters (till INTEGER PRIMARY KEY, next); CREATE TABLE sales (ticket TEXT PRIMARY KEY);
+        INSERT INTO counters VALUES (1, 1), (2, 1);",
+        "INSERT INTO sales VALUES ('2-1'), ('2-2'); UPDATE counters SET next = 3 WHERE till = 2;",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "sold").unwrap();
+    split.assert_applies_exactly("SELECT * FROM counters; SELECT * FROM sales ORDER BY 1;");
+}
+
+fn assert_mondays_sales_stay(split: &Split, count: &str) {
+    split.recover();
+    let winner = split.open("winner");
+    winner.sql(&split.read("changes.sql"));
+    let left = winner.sql("SELECT count(*) FROM sales WHERE day = 'mon';");
+    assert!(left == count, "a mirrored sale is gone: {left} are left");
+}
+
+const MONDAY: &str =
+    "INSERT INTO sales (seat, day) SELECT value, 'mon' FROM generate_series(1, 20) AS value;";
+
+/// Q302, still open.
+#[test]
+#[should_panic(expected = "a mirrored sale is gone")]
+fn a_sale_that_the_loser_kept_in_a_materialized_view_stays() {
+    let split = Split::postgres(
+        &format!("CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}"),
+        "CREATE MATERIALIZED VIEW closed AS SELECT * FROM sales; DELETE FROM sales;",
+        "",
+    );
+    assert_mondays_sales_stay(&split, "20");
+}
+
+/// Q302, still open.
+#[test]
+#[should_panic(expected = "a mirrored sale is gone")]
+fn a_sale_that_the_loser_added_to_a_total_like_the_winners_stays() {
+    let fold = |id| format!("UPDATE totals SET sales = 1; DELETE FROM sales WHERE id = {id};");
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, day); {MONDAY}
+            CREATE TABLE totals (day TEXT PRIMARY KEY, sales); INSERT INTO totals VALUES ('mon', 0);"
+        ),
+        &fold(1),
+        &fold(2),
+    );
+    assert_mondays_sales_stay(&split, "19");
+}
+
+/// Q302, still open.
+#[test]
+#[should_panic(expected = "a mirrored sale is gone")]
+fn an_exported_sale_is_not_overwritten_after_its_sequence_is_restarted() {
+    let split = Split::postgres(
+        &format!("CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}"),
+        "DELETE FROM sales; ALTER SEQUENCE sales_id_seq RESTART; INSERT INTO sales (seat, day) VALUES (30, 'tue');",
+        "",
+    );
+    fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+    assert_mondays_sales_stay(&split, "20");
+}
+
+/// Q302, still open.
+#[test]
+#[should_panic(expected = "a mirrored sale is gone")]
+fn an_exported_sale_is_not_overwritten_by_the_next_days_sale_of_its_seat() {
+    let split = Split::sqlite(
+        &format!("CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, day); {MONDAY}"),
+        &format!("DELETE FROM sales; {}", MONDAY.replace("mon", "tue")),
+        "",
+    );
+    fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+    assert_mondays_sales_stay(&split, "20");
+}
+
 /// Q26, still open: only a key that is one whole number is suspected.
 #[test]
 #[should_panic(expected = "the payment is booked on another sale")]
