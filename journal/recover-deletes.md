@@ -22,14 +22,29 @@ An update that [may be a new row with an old number](bugs/Q26-a-payment-goes-to-
 
 If an amended sale's old line stays, its new line must wait. No rule for that is exact, short of holding back every new row.
 A new row waited if it had a parent or half the values of one that stays. Now that deletes wait so often, one void would keep out all the sales of its till.
-So it waits only if it has all that row's contents, or a value of it that at most 32 of the loser's rows have.
+So at first it waited only if it had all that row's contents, or a value of it that at most 32 of the loser's rows have.
+
+That was wrong: [it doubled an amended line of a long sale](bugs/a-line-of-a-long-sale-is-doubled.md). Nothing tells a sale of 40 lines from a till of 40 sales, and a conflict is better than a wrong total.
+So a declared parent holds a new row of the same table back again, however many rows have it.
+
+## The values of a purge
+
+They were first kept in a map, which [grew with the purge](bugs/a-purge-that-waits-fills-memory.md). Only the chosen option was built in its place.
+
+| Option | Verdict |
+|---|---|
+| Hold back every new row once the map is full | A nightly purge would keep out all the sales |
+| A fixed number of counters | Values that collide would seem common, which errs towards doubling |
+| Sort every value of the loser's | One void would sort the whole database again |
+| **Sort only the values that a waiting delete and a new row may share** | Chosen. Two bitmaps of 16 MiB choose them. Their errors only add lines to the sort, so the answer is exact |
 
 ## The cost
 
 - If both sides have sold with one series of numbers, or the application logs to the volume, all the loser's deletes are conflicts. The operator enters the voids by hand, and a purge is left to its next run.
 - So is an update of a numbered table's last rows, unless it is [a plain counter](bugs/Q301-a-held-counter-stops-a-till.md).
-- An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no rare value with the row that it replaces, such as its JSON in an archive.
-- One more pass over the rows if a delete waits, and a hash in memory for each value of those rows. The time was not measured.
+- An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no parent and no rare value with the row that it replaces, such as its JSON in an archive.
+- If sales have a foreign key to their till or their fare, one void that waits makes conflicts of all the new sales that share it.
+- If a delete waits, up to three more passes over the changes, one over the rows, a sort, and 40 MiB beside the sorter's. The time was not measured.
 
 ## What is left
 

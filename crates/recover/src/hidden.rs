@@ -5,20 +5,14 @@
 //!
 //! A new row that may stand for one that stays waits too, or one sale would be there twice.
 
-use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use anyhow::Result;
 
 use crate::change::{Changes, Conflict, Rows};
+use crate::likeness;
 use crate::lines::Lines;
 use crate::plan::{Compared, Plan};
+use crate::scratch::Scratch;
 use crate::ties::Facts;
-use crate::value::{self, Row, Value, loosely};
-use crate::walk::Walk;
-
-/// A value that more of the loser's rows have, such as a till or a fare, does not tie two of them together.
-const RARE: usize = 32;
 
 /// What the loser wrote, or may have written, outside the rows that are listed.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,17 +26,8 @@ pub(crate) struct Hidden<'a> {
     pub(crate) plan: &'a Plan<'a>,
     pub(crate) versions: &'a [Lines; 3],
     pub(crate) facts: &'a Facts,
+    pub(crate) scratch: &'a Scratch,
     pub(crate) elsewhere: Elsewhere,
-}
-
-/// A text is the same in any column. A number means something only in its own.
-fn hashes(table: usize, row: &Row) -> impl Iterator<Item = u64> {
-    row.iter().enumerate().filter(|it| *it.1 != Value::Null).map(move |(at, value)| {
-        let mut hasher = DefaultHasher::new();
-        (matches!(value, Value::Number(_)).then_some((table, at)), loosely(value))
-            .hash(&mut hasher);
-        hasher.finish()
-    })
 }
 
 /// Whether the winner will lack something that this change wrote.
@@ -89,43 +74,7 @@ impl Hidden<'_> {
         }
         let held = changes.conflicts.iter_mut().zip(removals).filter(|it| it.1);
         held.for_each(|it| *it.0 = Some(Conflict::MaybeMoved));
-        for number in self.stand_ins(changes)? {
-            changes.conflicts[number] = Some(Conflict::MaybeMoved);
-        }
+        likeness::hold_back_stand_ins(self.plan, self.versions, changes, self.scratch)?;
         self.facts.spread(&mut changes.conflicts)
-    }
-
-    /// The new rows that share a rare value with a row whose delete waits.
-    fn stand_ins(&self, changes: &Changes) -> Result<Vec<usize>> {
-        let mut counts = HashMap::<u64, usize>::new();
-        changes.for_each(|_, rows, conflict| {
-            // The rows of a table that was made again were put aside as a whole, so no new one stands for them.
-            let is_remade = self.plan.tables[rows.table].may_be_remade;
-            if conflict == Some(Conflict::MaybeMoved) && rows.after.is_none() && !is_remade {
-                counts.extend(hashes(rows.table, rows.latest()).map(|it| (it, 0)));
-            }
-            Ok(())
-        })?;
-        let mut found = Vec::new();
-        if counts.is_empty() {
-            return Ok(found);
-        }
-        Walk::over(self.versions, |Walk { table, rows: [_, loser, _], .. }| {
-            if !loser.is_empty() {
-                for hash in hashes(table, &value::decode(loser)) {
-                    counts.entry(hash).and_modify(|it| *it += 1);
-                }
-            }
-            Ok(())
-        })?;
-        changes.for_each(|number, rows, conflict| {
-            let is_rare = |hash| counts.get(&hash).is_some_and(|it| *it <= RARE);
-            let is_insert = conflict.is_none() && rows.before.is_none();
-            if is_insert && hashes(rows.table, rows.latest()).any(is_rare) {
-                found.push(number);
-            }
-            Ok(())
-        })?;
-        Ok(found)
     }
 }

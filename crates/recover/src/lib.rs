@@ -17,7 +17,7 @@
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
 //! | `value`, `lines`, `walk` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties`, `moves`, `reuse`, `hidden` | Conflicts that come by way of another row |
+//! | `ties`, `moves`, `reuse`, `hidden`, `likeness` | Conflicts that come by way of another row |
 //! | `transaction`, `trial`, `applied` | The SQL, trying it on the winner's version, and the mark that it leaves |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
@@ -28,6 +28,7 @@ mod compare;
 mod engine;
 mod files;
 mod hidden;
+mod likeness;
 mod lines;
 mod moves;
 mod output;
@@ -135,7 +136,7 @@ fn fill(request: Request<'_>, folder: Folder) -> Result<(Case, String)> {
     progress.begin("Following foreign keys", None);
     let mut gaps = Vec::new();
     let mut hidden =
-        Hidden { plan: &plan, versions: &rows, facts: &facts, elsewhere: Elsewhere::Gap };
+        Hidden { plan: &plan, versions: &rows, facts: &facts, scratch, elsewhere: Elsewhere::Gap };
     if hidden.has_removals(&changes)? {
         let files = whereabouts::other_files(database, &versions)?;
         gaps.extend(files.new_database.map(|file| {

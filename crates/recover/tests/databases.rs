@@ -1516,6 +1516,75 @@ fn a_gap_does_not_double_a_sale_that_was_amended() {
     }
 }
 
+#[test]
+fn an_amended_line_of_a_long_sale_is_not_doubled() {
+    let base = "CREATE TABLE sales (id text PRIMARY KEY); INSERT INTO sales VALUES ('s'), ('t');
+        CREATE TABLE lines (id text PRIMARY KEY, sale text REFERENCES sales, item text, pence int);
+        WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 40)
+        INSERT INTO lines SELECT 'l' || n, 's', 'tea', 200 FROM numbers;";
+    let amend = "DELETE FROM lines WHERE id = 'l1';
+        INSERT INTO lines VALUES ('m', 's', 'bun', 350), ('n', 't', 'tea', 1);";
+    for split in [Split::sqlite(base, amend, ""), Split::postgres(base, amend, "")] {
+        fs::write(split.path("loser/till.log"), "amended").unwrap();
+        assert_eq!(split.recover().gaps.len(), 0);
+        let live = split.open("winner");
+        live.sql(&split.read("changes.sql"));
+        let totals = "SELECT sale, count(*), sum(pence) FROM lines GROUP BY sale ORDER BY sale;";
+        assert_eq!(live.sql(totals), "s|40|8000\nt|1|1");
+        assert_eq!(split.recover().conflicts, 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the sale has another number of lines")]
+fn an_amended_line_is_not_doubled_without_a_foreign_key() {
+    let split = Split::sqlite(
+        "CREATE TABLE lines (id TEXT PRIMARY KEY, sale, item);
+        INSERT INTO lines SELECT 'l' || value, 's', 'tea' FROM generate_series(1, 40);",
+        "DELETE FROM lines WHERE id = 'l1'; INSERT INTO lines VALUES ('m', 's', 'bun');",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "amended").unwrap();
+    split.recover();
+    let sql = split.read("changes.sql") + "SELECT count(*) FROM lines;";
+    assert_eq!(split.open("winner").sql(&sql), "40", "the sale has another number of lines");
+}
+
+#[test]
+fn a_value_ties_a_new_row_to_a_waiting_delete_if_at_most_32_rows_have_it() {
+    for (rows, conflicts) in [(32, 2), (33, 1), (100, 1)] {
+        let base = format!(
+            "CREATE TABLE lines (id TEXT PRIMARY KEY, sale, item);
+            INSERT INTO lines SELECT 'l' || value, 's', 'tea' FROM generate_series(1, {rows});"
+        );
+        let amend =
+            "DELETE FROM lines WHERE id = 'l1'; INSERT INTO lines VALUES ('m', 's', 'bun');";
+        let split = Split::sqlite(&base, amend, "");
+        fs::write(split.path("loser/till.log"), "amended").unwrap();
+        assert_eq!(split.recover().conflicts, conflicts, "{rows}");
+    }
+}
+
+/// A hash of each of its two million values would take 100 MiB. The peak is this test's own, since nextest gives it a process.
+#[test]
+fn a_purge_that_waits_is_not_kept_in_memory() {
+    let columns = String::from_iter((0..40).map(|it| format!(", c{it}")));
+    let values = ", value".repeat(40);
+    let base = format!(
+        "CREATE TABLE sales (id TEXT PRIMARY KEY {columns});
+        INSERT INTO sales SELECT 's' || value {values} FROM generate_series(1, 50000);"
+    );
+    let purge = "DELETE FROM sales; INSERT INTO sales (id, c7) VALUES ('like', 49000);
+        INSERT INTO sales (id, c7) SELECT 'new' || value, -value FROM generate_series(1, 5000);";
+    let split = Split::sqlite(&base, purge, "");
+    fs::write(split.path("loser/till.log"), "purged").unwrap();
+    assert_eq!(split.recover().conflicts, 50_001);
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    let peak_mib = peak.unwrap().trim().parse::<u64>().unwrap() >> 10;
+    assert!(peak_mib < 80, "{peak_mib} MiB");
+}
+
 /// Q222 and Q274.
 #[test]
 fn an_unlogged_table_holds_back_every_delete_and_the_rows_that_stand_for_them() {
