@@ -26,6 +26,7 @@ So at first it waited only if it had all that row's contents, or a value of it t
 
 That was wrong: [it doubled an amended line of a long sale](bugs/a-line-of-a-long-sale-is-doubled.md). Nothing tells a sale of 40 lines from a till of 40 sales, and a conflict is better than a wrong total.
 So a declared parent holds a new row of the same table back again, however many rows have it.
+An update that waits [counts too](bugs/a-held-overwrite-doubles-a-sale.md), with the values and parents that it would take from its row.
 
 ## The values of a purge
 

@@ -1,4 +1,4 @@
-//! The new rows that may stand for a row whose delete waits, since they have its parent or a rare value of it.
+//! The new rows that may stand for a row whose delete or overwrite waits, since they have its parent or a rare value of it.
 //!
 //! A purge has too many values for memory, so they meet in a sorter. Two sieves keep most others out of that.
 
@@ -38,14 +38,21 @@ fn values(table: usize, row: &Row) -> impl Iterator<Item = u64> {
 }
 
 /// Its values and its parents. Only values are counted, so a parent is always rare.
-fn traits(plan: &Plan<'_>, rows: &Rows) -> impl Iterator<Item = u64> {
-    let (table, row) = (plan.tables[rows.table].table, rows.latest());
+fn traits(plan: &Plan<'_>, number: usize, row: &Row) -> impl Iterator<Item = u64> {
+    let table = plan.tables[number].table;
     let parents = table.references.iter().filter_map(move |it| {
         let columns = table.positions(&it.columns)?;
         let key = columns.iter().map(|&at| (row[at] != Value::Null).then(|| loosely(&row[at])));
-        Some(hash(("parent", rows.table, &columns, key.collect::<Option<Vec<_>>>()?)))
+        Some(hash(("parent", number, &columns, key.collect::<Option<Vec<_>>>()?)))
     });
-    values(rows.table, row).chain(parents)
+    values(number, row).chain(parents)
+}
+
+/// What this change would take from its row. A value that an update keeps has gone nowhere.
+fn lost_traits(plan: &Plan<'_>, rows: &Rows) -> impl Iterator<Item = u64> {
+    let kept = Vec::from_iter(rows.after.iter().flat_map(|it| traits(plan, rows.table, it)));
+    let old = rows.before.iter().flat_map(|it| traits(plan, rows.table, it));
+    old.filter(move |it| !kept.contains(it))
 }
 
 fn slot(hash: u64, slots: usize) -> usize {
@@ -97,8 +104,8 @@ pub(crate) fn hold_back_stand_ins(
         changes.for_each(|_, rows, conflict| {
             // The rows of a table that was made again were put aside as a whole, so no new one stands for them.
             let is_remade = plan.tables[rows.table].may_be_remade;
-            if conflict == Some(Conflict::MaybeMoved) && rows.after.is_none() && !is_remade {
-                traits(plan, rows).try_for_each(&mut *visit)?;
+            if conflict == Some(Conflict::MaybeMoved) && !is_remade {
+                lost_traits(plan, rows).try_for_each(&mut *visit)?;
             }
             Ok(())
         })
@@ -114,7 +121,7 @@ pub(crate) fn hold_back_stand_ins(
     let mut sorter = Sorter::new(scratch)?;
     changes.for_each(|number, rows, conflict| {
         if conflict.is_none() && rows.before.is_none() {
-            for hash in traits(plan, rows).filter(|&it| staying.may_have(it)) {
+            for hash in traits(plan, rows.table, rows.latest()).filter(|&it| staying.may_have(it)) {
                 shared.add(hash);
                 sorter.add(format!("{hash:0HASH_DIGITS$x}{NEW}{number}").as_bytes())?;
             }

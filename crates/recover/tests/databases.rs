@@ -1551,6 +1551,23 @@ fn an_amended_line_is_not_doubled_without_a_foreign_key() {
 }
 
 #[test]
+fn an_archived_sale_is_not_doubled_if_the_next_took_its_number() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, ticket, till);
+        CREATE TABLE archive (ref TEXT PRIMARY KEY, place);
+        INSERT INTO sales VALUES (1, 'T-1', 'east'), (2, 'T-2', 'east');",
+        "INSERT INTO archive VALUES ('T-2', 'east'), ('other', 'east');
+        DELETE FROM sales WHERE id = 2; INSERT INTO sales VALUES (NULL, 'T-3', 'east');",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "sold").unwrap();
+    split.recover();
+    let sql = split.read("changes.sql")
+        + "SELECT ticket FROM sales UNION ALL SELECT ref FROM archive ORDER BY 1;";
+    assert_eq!(split.open("winner").sql(&sql), "T-1\nT-2\nother");
+}
+
+#[test]
 fn a_value_ties_a_new_row_to_a_waiting_delete_if_at_most_32_rows_have_it() {
     for (rows, conflicts) in [(32, 2), (33, 1), (100, 1)] {
         let base = format!(
