@@ -24,13 +24,13 @@ If an amended sale's old line stays, its new line must wait. No rule for that is
 A new row waited if it had a parent or half the values of one that stays. Now that deletes wait so often, one void would keep out all the sales of its till.
 So at first it waited only if it had all that row's contents, or a value of it that at most 32 of the loser's rows have.
 
-That was wrong: [it doubled an amended line of a long sale](bugs/a-line-of-a-long-sale-is-doubled.md). Nothing tells a sale of 40 lines from a till of 40 sales, and a conflict is better than a wrong total.
+That was wrong: [it doubled an amended line of a long sale](bugs/Q303-a-line-of-a-long-sale-is-doubled.md). Nothing tells a sale of 40 lines from a till of 40 sales, and a conflict is better than a wrong total.
 So a declared parent holds a new row of the same table back again, however many rows have it.
-An update that waits [counts too](bugs/a-held-overwrite-doubles-a-sale.md), with the values and parents that it would take from its row.
+An update that waits [counts too](bugs/Q305-a-held-overwrite-doubles-a-sale.md), with the values and parents that it would take from its row.
 
 ## The values of a purge
 
-They were first kept in a map, which [grew with the purge](bugs/a-purge-that-waits-fills-memory.md). Only the chosen option was built in its place.
+They were first kept in a map, which [grew with the purge](bugs/Q304-a-purge-that-waits-fills-memory.md). Only the chosen option was built in its place.
 
 | Option | Verdict |
 |---|---|

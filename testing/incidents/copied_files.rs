@@ -94,6 +94,7 @@ fn a_stopped_copy_with_other_data_in_place_of_its_log_is_refused() {
     let (pair, _, path) = stopped_with(8192);
     let file = File::options().write(true).open(&path).unwrap();
     file.write_all_at(&vec![0xdd; 24 << 20], 12 * MIB).unwrap();
+    drop(file);
     pair.b.try_start().expect_err("it passed for a mirror");
     assert_mentions(&pair.b.log_tail(1), "did not finish");
 }

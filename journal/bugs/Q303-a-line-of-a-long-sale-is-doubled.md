@@ -1,4 +1,4 @@
-# `recover` doubles an amended line of a long sale
+# Q303: `recover` doubles an amended line of a long sale
 
 Status: fixed
 Found by: [a review](../changed-tests/0.4.0-fourth-check.md), before any release had it.

@@ -1,4 +1,4 @@
-# `recover` keeps the values of a purge in memory
+# Q304: `recover` keeps the values of a purge in memory
 
 Status: fixed
 Found by: [a review](../changed-tests/0.4.0-fourth-check.md), before any release had it.

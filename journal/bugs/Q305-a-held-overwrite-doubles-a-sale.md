@@ -1,4 +1,4 @@
-# `recover` doubles an archived sale whose number was used again
+# Q305: `recover` doubles an archived sale whose number was used again
 
 Status: fixed
 Found by: an independent tester, before any release had it.
