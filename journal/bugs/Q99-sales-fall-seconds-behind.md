@@ -1,6 +1,6 @@
 # Q99: Under a database's peak, sales fall seconds behind
 
-Status: two causes fixed, by a model of the disk. Not yet timed on real daemons on an idle machine
+Status: two causes fixed. It still shows where one disk has less bandwidth than [both logs need](../resync-at-speed.md#what-stands-in-the-way)
 Found by: the benchmark, with phases of 30 s.
 
 ## How it showed
