@@ -51,3 +51,14 @@ Seen while following the guide on two emulated guests of a crowded host, with ca
 | `import` takes a short device with no known layout | Real, and fixed. It needs `--size`, as the guide already said | `a_short_device_that_shows_no_length_needs_one` |
 | `--size` skips the check of the length | The stated length is checked, but it overrules a file system that says more. That stays: the option is documented as "whatever it looks like", and is the only way past an old signature. The question before the import now says so, with both lengths | The same |
 | A salvage around a ruined frame of a merge lacks the peer's merged blocks, and does not count them | Real, for two of the log's frames, and **not mended.** Only the ruined frame says which blocks were taken, or that it was a merge and no plain `resolve`, whose loser's blocks must stay out. The other node has them, since they are its own writes. The salvage's warning now says so | `a_salvage_around_a_ruined_merge` |
+
+## After the work on the resync
+
+Independent testers had these from reading alone.
+
+- A backup's receipt whose write fails is never written later, and the `prune` of 829a8b69 deletes every receipt.
+- A node tells its peer of unbounded room until its disk is first measured. Restarts did not show it.
+- A daemon that does not own the store's files does not wait for `e4defrag`.
+- `fetch_awaits_room` could starve a large fetch near the reserve, if versions keep being dropped. The cut's base may go while the sweep is still freeing room.
+- A late write could slip through if the peer's disk stalls before it hears of a shorter patience.
+- In the simulator, `a_distant_link_is_left_only_if_it_holds_sales_back` fails with the short patience and `TWINVOL_SIM_SHIFT` at 1, 3 or 8. Two packets in a row are then delayed. It was seen, and not judged.

@@ -3,6 +3,8 @@
 The main job is a durable write at 15,000 a second, through a split of 20 minutes and what follows it. Until now its figures came from phases of four seconds, and
 their causes from reading the code. These runs are long, and each cause is measured. Each figure is one run, unless it says otherwise.
 
+[A later table](resync-at-speed.md) has the present resync.
+
 Two questions were written down before any machine was borrowed:
 
 1. Does the main job work at full size, with 18 million real blocks on one side and on both, and where does its time go?
