@@ -2,8 +2,9 @@
 //! old writes must never land on top of the new ones.
 
 use std::ops::Range;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use twinvol_rig::nbd::{Client, Error, Request, Stream};
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, RaiseOnDrop, Side};
@@ -519,29 +520,71 @@ fn a_long_tcp_request_succeeds_although_others_keep_writing_inside_it() {
     }
 }
 
+/// G38 fails a contested write that sat through half of `link_timeout` on a node that stood still.
+/// A busy machine can make any pause that long, and the node's bystander then has a gap as long.
+#[derive(Default)]
+struct LongStalls {
+    gaps: Mutex<Vec<Range<Instant>>>,
+    failed: Mutex<Vec<Range<Instant>>>,
+}
+
+impl LongStalls {
+    const LEAST: Duration = Duration::from_millis(350);
+
+    fn bystander_served(&self, last: &mut Instant) {
+        let since = std::mem::replace(last, Instant::now());
+        if *last - since >= Self::LEAST {
+            self.gaps.lock().unwrap().push(since..*last);
+        }
+    }
+
+    fn contested_write(&self, write: impl FnOnce() -> Result<(), Error>) {
+        let sent = Instant::now();
+        match write() {
+            Err(Error::Failed(5)) => self.failed.lock().unwrap().push(sent..Instant::now()),
+            outcome => outcome.expect("a live client is served"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_explained(&self, node: &Node) {
+        let (gaps, log) = (self.gaps.lock().unwrap(), node.log());
+        assert!(!log.contains("cannot be asked again"), "a live client's write has failed");
+        for write in self.failed.lock().unwrap().iter() {
+            let sat_through = gaps.iter().any(|gap| gap.start < write.end && write.start < gap.end);
+            assert!(
+                sat_through && log.contains("waited while this node stood still"),
+                "a live client's write has failed in no long stall: {write:?}, {gaps:?}"
+            );
+        }
+    }
+}
+
 /// The same load on Unix sockets shows what the machine can do at that time.
 #[test]
 fn tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls() {
     let pairs = [depot().nbd_over_tcp().start(), depot().start()];
     let (is_over, sales) = (&AtomicBool::new(false), <[[AtomicU64; 2]; 2]>::default());
-    let mut rounds = [Vec::new(), Vec::new()];
+    let (mut rounds, stalls) = ([Vec::new(), Vec::new()], <[[LongStalls; 2]; 2]>::default());
     std::thread::scope(|scope| {
         let _end = RaiseOnDrop(is_over);
-        for (pair, sales) in pairs.iter().zip(&sales) {
-            for node in pair.nodes().into_iter().cycle().take(6) {
-                let mut client = node.client();
+        for ((pair, sales), stalls) in pairs.iter().zip(&sales).zip(&stalls) {
+            for side in Side::BOTH.into_iter().cycle().take(6) {
+                let (mut client, stalls) = (pair.node(side).client(), &stalls[side.index()]);
                 scope.spawn(move || {
                     while !is_over.load(Ordering::Relaxed) {
-                        client.write(0, &[7; 4096]).expect("a live client is served");
+                        stalls.contested_write(|| client.write(0, &[7; 4096]));
                     }
                 });
             }
             for side in Side::BOTH {
                 let (mut bystander, index) = (pair.node(side).client(), side.index());
                 scope.spawn(move || {
+                    let mut last = Instant::now();
                     while !is_over.load(Ordering::Relaxed) {
                         bystander.write((1 + index as u64) << 20, &[8; 4096]).unwrap();
                         sales[index].fetch_add(1, Ordering::Relaxed);
+                        stalls[index].bystander_served(&mut last);
                     }
                 });
             }
@@ -573,6 +616,9 @@ fn tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls()
     }
     for node in pairs[0].nodes() {
         assert!(!node.log().contains("answers, but too slowly"), "it has left a sound peer");
+    }
+    for (pair, stalls) in pairs.iter().zip(&stalls) {
+        pair.nodes().into_iter().zip(stalls).for_each(|(node, it)| it.assert_explained(node));
     }
 }
 

@@ -302,6 +302,36 @@ fn writes_that_wait_behind_an_unseen_clients_hold_up_none_to_other_blocks() {
     }
 }
 
+/// Q93. If its signs of life went on the later write, none would be left for the leader's question.
+#[test]
+fn a_client_is_not_asked_about_a_later_write_while_the_leader_has_an_earlier_one() {
+    let mut pair = filled_pair(1);
+    pair.use_client(A, 1);
+    tcp_client(&mut pair, A);
+    pair.use_client(B, 1);
+    tcp_client(&mut pair, B);
+    let [on_leader, client] = Side::BOTH.map(|side| pair.connection(side).unwrap());
+    for (side, block) in [(A, BLOCK), (B, 1)] {
+        pair.use_client(side, 0);
+        pair.write(side, block);
+        pair.use_client(side, 1);
+    }
+    let in_the_way = pair.begin_write(A, BLOCK);
+    pair.run_for(millis(10));
+    let (earlier, later) = (pair.begin_write(B, BLOCK), pair.begin_write(B, 1));
+    pair.run_for(millis(10));
+    let is_asked = |pair: &Pair| pair.node(B).unwrap().waits_to_see(client).next().is_some();
+    assert!(!is_asked(&pair), "it is asked too soon");
+
+    pair.see_client(A, on_leader);
+    pair.wait_for(in_the_way).unwrap();
+    pair.run_for(millis(10));
+    assert!(is_asked(&pair), "the leader asks about the earlier one");
+    assert_eq!([earlier, later].map(|it| pair.take_outcome(it)), [None, None]);
+    pair.see_client(B, client);
+    [earlier, later].into_iter().for_each(|it| _ = pair.wait_for(it).unwrap());
+}
+
 /// Client 1 of `side` answers each question until `request` succeeds, while each of `others` keeps a write
 /// to its block under way. Returns how many questions there were, and the longest wait of those writes.
 fn answer_until_done(

@@ -242,7 +242,13 @@ impl Writes {
         client: ClientId,
         waiters: Waiters,
     ) -> impl Iterator<Item = (Duration, bool)> {
-        let parked = self.parked.values().filter(move |it| it.origin.client() == Some(client));
+        let is_its = move |it: &Write| it.origin.client() == Some(client);
+        // A client can be asked only a few times between two replies, and the leader may need those for a
+        // write that it has. That one's reply will ask for the rest, unless a decision waits for them.
+        let can_wait = move |it: &Write| {
+            !(it.is_again || it.pieces.has_begun()) && self.forwarded.values().any(|it| is_its(it))
+        };
+        let parked = self.parked.values().filter(move |it| is_its(it) && !can_wait(it));
         parked
             .filter_map(move |it| Some((it.vetting.waits_since?, self.holds_up(it, waiters))))
             .chain(self.put_off_for(client).map(|it| (it.heard, true)))
