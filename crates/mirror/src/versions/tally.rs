@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinvol_store::{BLOCK_BYTES, BlockSet, VersionId};
 
-use super::room::WORTH_ANOTHER_LOOK;
+use super::room::{MayGo, WORTH_ANOTHER_LOOK};
 use super::state::Versions;
 
 /// A count that finds too little is repeated, but takes no more than this part of the time.
@@ -24,9 +24,9 @@ pub(super) struct Tally {
 }
 
 impl Versions {
-    /// Those besides the volume that no lack of room drops.
-    pub(super) fn kept_versions(&self) -> Vec<VersionId> {
-        let dispensable = self.in_order_of_giving_up();
+    /// Those besides the volume that stay.
+    pub(super) fn kept_versions(&self, may_go: MayGo) -> Vec<VersionId> {
+        let dispensable = self.in_order_of_giving_up(may_go);
         let all = self.contents().versions().into_iter();
         all.filter(|it| *it != self.volume() && !dispensable.contains(it)).collect()
     }
@@ -36,13 +36,13 @@ impl Versions {
     }
 
     /// Takes one step of the count. The last one's room must have come back first, or they would all go.
-    pub(super) fn would_dropping_help(&mut self) -> bool {
+    pub(super) fn would_dropping_help(&mut self, may_go: MayGo) -> bool {
         // The peer sells on, and the fetch grows with that.
         let since = self.peers_lone_blocks().saturating_sub(self.space.peers_blocks);
         let wanted =
             self.space.wanted_bytes.saturating_add(since.saturating_mul(BLOCK_BYTES as u64));
         let lacking = wanted.saturating_sub(self.free_bytes());
-        let mut order = self.in_order_of_giving_up();
+        let mut order = self.in_order_of_giving_up(may_go);
         order.retain(|&it| self.contents().has(it));
         let all = || BlockSet::from(0..self.volume_blocks);
         let mut tally = match self.space.tally.take().filter(|it| it.order == order) {
@@ -61,7 +61,7 @@ impl Versions {
                 self.now + WORTH_ANOTHER_LOOK.max((self.now - tally.began) * PART_OF_THE_TIME);
             return false;
         };
-        let others = [&self.kept_versions(), later].concat();
+        let others = [&self.kept_versions(may_go), later].concat();
         if let Some(own) = self.take_own_data(version, &others, &mut tally.left) {
             tally.blocks += own.len();
             if tally.left.is_empty() {

@@ -17,7 +17,7 @@ impl Versions {
     /// Until then, [`Self::keep_up`] would do nothing.
     pub(crate) fn upkeep_due(&self) -> Duration {
         let is_busy = !self.comparisons.is_empty()
-            || self.space.awaits_map
+            || self.space.awaits_map.is_some()
             || !self.catalogue.formers.is_empty()
             || self.has_blocks_under_holes()
             || self.has_bases_to_review();

@@ -1,6 +1,6 @@
 //! A divergence keeps its base: the version that both sides had when they parted.
 
-use twinvol_mirror::{BaseInfo, Command, CopyId, Export, Notice, State};
+use twinvol_mirror::{BaseInfo, Command, CopyId, Export, Notice, Problem, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -283,28 +283,65 @@ fn a_base_gives_way_to_a_replica_that_grows_while_the_link_is_up() {
     assert_both_versions_arrive_with_no_disk_full(pair);
 }
 
-fn after_second_cut_beside_snapshot() -> Pair {
+/// Q95. The snapshot shares its blocks with the replica too, so it holds no room of its own at first.
+#[test]
+fn a_snapshot_gives_way_to_the_replica_after_a_second_cut() {
     let (mut pair, all) = diverged_without_room_for_base(true);
     pair.split_writing(A, &all, &all);
     pair.heal_link();
     pair.run_for(millis(20_000));
+    assert_eq!(pair.status(A).missing_blocks, 0, "the disks stay full");
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
+/// Q95.
+#[test]
+fn a_snapshot_gives_way_to_a_replica_that_grows_while_the_link_is_up() {
+    let (mut pair, all) = diverged_without_room_for_base(true);
+    for block in all {
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, block));
+    }
+    pair.run_for(millis(1000));
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
+/// Both have overwritten so many blocks in a second cut, and the disks have too little room for two whole volumes.
+fn full_beside_snapshot(blocks: usize) -> Pair {
+    let (mut pair, all) = diverged_without_room_for_base(true);
+    pair.split_writing(A, &all[..blocks], &all[..blocks]);
+    pair.run_for(millis(10_000));
+    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, Some(80)));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    for side in Side::BOTH {
+        assert!(crate::has_problem(&pair, side, Problem::DiskFull));
+        assert_eq!(pair.snapshots(side).len(), 1);
+    }
     pair
 }
 
-/// Q95, still open. The snapshot shares its blocks with the replica too, and is never found to be in the way.
-#[test]
-#[should_panic(expected = "the disks stay full")]
-fn a_snapshot_gives_way_to_the_replica_after_a_second_cut() {
-    let pair = after_second_cut_beside_snapshot();
-    assert_eq!(pair.status(A).missing_blocks, 0, "the disks stay full");
-}
-
-/// The way out that the known issues give.
+/// Q95. With 300 more they hold two volumes, and not three.
 #[test]
 fn a_replica_with_a_snapshot_in_its_way_is_fetched_once_the_disks_have_more_room() {
-    let mut pair = after_second_cut_beside_snapshot();
-    Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
-    pair.run_for(millis(3000));
+    for (room, snapshots) in [(None, 1), (Some(300), 0)] {
+        let mut pair = full_beside_snapshot(400);
+        Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, room));
+        pair.run_for(millis(3000));
+        pair.take_notices();
+        heal_until_both_versions_are_whole(&mut pair);
+        assert_eq!(pair.snapshots(A).len(), snapshots);
+        assert_both_versions_arrive_with_no_disk_full(pair);
+    }
+}
+
+/// Q95. It stays as a spare, which shares its blocks with the replica in the same way.
+#[test]
+fn a_replica_with_a_snapshot_in_its_way_is_fetched_once_that_is_released() {
+    let mut pair = full_beside_snapshot(400);
+    let id = pair.snapshots(A)[0].id;
+    pair.command(A, Command::Release(id)).unwrap();
+    pair.run_for(millis(10_000));
     pair.take_notices();
     assert_both_versions_arrive_with_no_disk_full(pair);
 }

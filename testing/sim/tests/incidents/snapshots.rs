@@ -1,7 +1,7 @@
 //! Snapshots through cuts, decisions, new disks and full ones.
 
 use twinvol_mirror::{
-    Act, Answer, Command, CopyId, Export, Refusal, RequestError, SnapshotStep, State,
+    Act, Answer, Command, CopyId, Export, Problem, Refusal, RequestError, SnapshotStep, State,
 };
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{CELLS, Layout, Pair, Setup};
@@ -281,7 +281,6 @@ fn a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too() {
 
 /// Q7's rest. The snapshot makes room for what the resync lacks at first, and the peer then sells on.
 #[test]
-#[should_panic(expected = "the snapshot went in vain")]
 fn a_resync_that_outgrows_the_room_costs_no_snapshot() {
     let mut pair =
         filled_with(Setup { reserve_blocks: Some(0), ..Setup::new(6, Layout::dense(1400)) });
@@ -300,6 +299,58 @@ fn a_resync_that_outgrows_the_room_costs_no_snapshot() {
     pair.run_for(millis(20_000));
     assert_ne!(pair.status(B).state, State::Connected, "the resync was not to fit");
     assert_eq!(names(&pair, B), ["mon"], "the snapshot went in vain");
+}
+
+/// B's only snapshot holds 400 blocks of 1,400, and A has overwritten `blocks` in a cut.
+fn behind_beside_a_snapshot(blocks: std::ops::Range<u32>, by_hash: bool, room: usize) -> Pair {
+    let mut pair =
+        filled_with(Setup { reserve_blocks: Some(0), ..Setup::new(6, Layout::dense(1400)) });
+    take(&mut pair, A, "mon");
+    write_all(&mut pair, A, 0..400);
+    pair.run_for(millis(10_000));
+    let backup = by_hash.then(|| pair.back_up(B));
+    pair.write(A, 0);
+    pair.split_writing(A, &Vec::from_iter(blocks), &[]);
+    if let Some(backup) = backup {
+        pair.restore_by_copying(&backup);
+        pair.start(B);
+    }
+    pair.limit_disk(B, Some(room));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    pair
+}
+
+/// Q7.
+#[test]
+fn a_resync_by_hash_that_cannot_fit_costs_no_snapshot() {
+    let pair = behind_beside_a_snapshot(400..1400, true, 0);
+    assert_ne!(pair.status(B).state, State::Connected, "the resync was not to fit");
+    assert_eq!(names(&pair, B), ["mon"], "the snapshot went in vain");
+}
+
+/// Q7.
+#[test]
+fn a_resync_that_fits_whatever_the_peer_sells_takes_a_snapshots_room_if_it_needs_that() {
+    for by_hash in [false, true] {
+        for (blocks, left) in [(0..1400, 0), (400..700, 1)] {
+            let pair = behind_beside_a_snapshot(blocks, by_hash, 1100);
+            assert_eq!((pair.status(B).state, names(&pair, B).len()), (State::Connected, left));
+        }
+    }
+}
+
+/// Q7.
+#[test]
+fn a_resync_that_a_small_disk_keeps_its_snapshot_from_goes_on_once_that_is_released() {
+    for by_hash in [false, true] {
+        let mut pair = behind_beside_a_snapshot(400..750, by_hash, 0);
+        assert!(crate::has_problem(&pair, B, Problem::DiskFull));
+        let id = pair.snapshots(B)[0].id;
+        pair.command(B, Command::Release(id)).unwrap();
+        pair.heal_until(State::Connected);
+    }
 }
 
 /// Q207.

@@ -46,7 +46,7 @@ impl Node {
                 }
                 DiskHealth::TooFullToMirror => {
                     "the disk is too full for the other node's writes, so it takes none; make room on it, \
-                     release a divergence copy, or see `twinvol empty`"
+                     release a snapshot or a divergence copy, or see `twinvol empty`"
                 }
                 _ => "the disk is full; make room on it, or release a divergence copy",
             },

@@ -1,0 +1,165 @@
+//! What may be given up for a replica. It is judged by what the store would hold at the end of the fetch.
+//!
+//! A replica shares the blocks of older versions until it has replaced them. So to drop those may free nothing
+//! yet, and no count of what they hold would show that it helps. The fetch begins, and they go as it needs their room.
+//!
+//! Nobody knows how large a replica will be: the peer sells on, and hashes may have to be compared. But it is never
+//! larger than the volume. A snapshot cannot be taken again, so it goes only if even that would fit.
+
+use std::time::Duration;
+
+use twinvol_store::{BlockSet, Room, Set, VersionId};
+
+use super::bases::Base;
+use super::room::{MayGo, WORTH_ANOTHER_LOOK};
+use super::state::Versions;
+
+/// At the end of its fetch.
+#[derive(Clone, Copy)]
+struct Size {
+    /// In at most so many it differs from the volume, unless the peer writes more.
+    blocks: u64,
+    beside_reserve: bool,
+}
+
+/// A replica that has found no room.
+pub(super) struct WantedReplica {
+    size: Size,
+    /// With so much free, its fetch can go on until it frees more by itself.
+    least_bytes: u64,
+    /// What may go although the replica is not known to fit then, as for a write: its fetch has filled the store.
+    may_go_anyway: Option<MayGo>,
+    /// What is being given up for it, as of the last look.
+    pub(super) may_go: Option<MayGo>,
+    next_look: Duration,
+}
+
+impl Versions {
+    /// Whether the fetch of so many blocks may begin. If not, the disk counts as full until it may.
+    pub(crate) fn makes_room_for(
+        &mut self,
+        replica: VersionId,
+        blocks: u64,
+        beside_reserve: bool,
+    ) -> bool {
+        if self.would_fit(blocks, beside_reserve) {
+            return true;
+        }
+        let size = self.size_of(replica, blocks, beside_reserve);
+        if let Some(bases) = self.bases_in_way_of(replica, size) {
+            bases.into_iter().for_each(|it| self.give_up_for_room(it));
+        } else if self.what_may_go_for(Some(replica), size).is_none() {
+            self.fits(blocks, beside_reserve);
+            self.want_replica(size, 1, None);
+            return false;
+        }
+        true
+    }
+
+    /// Room for some of the peer's blocks.
+    pub(crate) fn room_to_fetch(&mut self, blocks: usize, beside_reserve: bool) -> Room {
+        let fits = !beside_reserve || self.would_fit(blocks as u64, true);
+        if !fits && self.is_room_coming() {
+            return Room::Later;
+        }
+        let Some(replica) = self.replica() else {
+            return if fits || self.fits(blocks as u64, true) {
+                self.room(blocks)
+            } else {
+                Room::No
+            };
+        };
+        if fits && let room @ (Room::Yes | Room::Later) = self.log.store_mut().room(blocks) {
+            return room;
+        }
+        let size = self.size_of(replica, blocks as u64 + self.missing_in_replica(), beside_reserve);
+        // Both sides write on while they are diverged, so a replica that fitted beside its base may cease to.
+        if let Some(bases) = self.bases_in_way_of(replica, size).filter(|it| !it.is_empty()) {
+            bases.into_iter().for_each(|it| self.give_up_for_room(it));
+            return Room::Later;
+        }
+        let anyway = fits.then_some(MayGo::AllButSnapshots);
+        // The last one's room must have come back first, or they would all go. A store that says "no" has seen to that.
+        let may_go = self.what_may_go_for(Some(replica), size).or(anyway);
+        let may_go = may_go.filter(|_| fits || !self.contents().is_freeing());
+        if may_go.is_some_and(|it| self.drop_frozen(it)) {
+            return Room::Later;
+        }
+        self.fits(blocks as u64, beside_reserve);
+        self.set_full(true);
+        self.want_replica(size, blocks as u64, anyway);
+        Room::No
+    }
+
+    /// The disk may have grown since it refused the replica, or an operator has released what was in the way.
+    pub(super) fn make_room_for_wanted_replica(&mut self) {
+        let Some(mut wanted) = self.space.wanted_replica.take() else { return };
+        if self.now >= wanted.next_look {
+            wanted.next_look = self.now + WORTH_ANOTHER_LOOK;
+            wanted.may_go =
+                self.what_may_go_for(self.replica(), wanted.size).or(wanted.may_go_anyway);
+            wanted.may_go.take_if(|_| self.contents().is_freeing());
+        }
+        let (may_go, least_bytes) = (wanted.may_go, wanted.least_bytes);
+        self.space.wanted_replica = Some(wanted);
+        let Some(may_go) = may_go else { return };
+        if self.log.store().is_short_of_space() || self.free_bytes() < least_bytes {
+            self.drop_frozen(may_go);
+        } else {
+            self.forget_wanted_room();
+        }
+    }
+
+    fn want_replica(&mut self, size: Size, next_blocks: u64, may_go_anyway: Option<MayGo>) {
+        let [needed, reserve] = self.needed_for(next_blocks, size.beside_reserve);
+        let (least_bytes, next_look) = (needed + reserve / 8, self.now + WORTH_ANOTHER_LOOK);
+        self.space.wanted_replica =
+            Some(WantedReplica { size, least_bytes, may_go_anyway, may_go: None, next_look });
+    }
+
+    fn size_of(&self, replica: VersionId, to_fetch: u64, beside_reserve: bool) -> Size {
+        let mut apart = self.contents().most_apart_from_volume(replica);
+        if !self.replica_is_by_hash() {
+            // A fetched block takes the place of what the replica has there, so only the other changed ones count.
+            let missing = self.set(Set::Missing(replica));
+            let staying = |set: &BlockSet| set.len() - set.intersection(missing).len();
+            apart = apart.min(staying(self.changed()) + staying(self.set(Set::Changed(replica))));
+        }
+        Size {
+            blocks: apart.saturating_add(to_fetch).min(self.volume_blocks.into()),
+            beside_reserve,
+        }
+    }
+
+    /// `others`: the versions that stay, besides the volume.
+    fn fits_beside(&self, size: Size, others: impl Iterator<Item = VersionId>) -> bool {
+        let [needed, _] = self.needed_for(size.blocks, size.beside_reserve);
+        let at_most = self.most_bytes_with(others).saturating_add(needed);
+        self.space.capacity_bytes.is_none_or(|it| it >= at_most)
+    }
+
+    /// `None`: it may not fit, whatever goes.
+    fn what_may_go_for(&self, replica: Option<VersionId>, size: Size) -> Option<MayGo> {
+        let largest = Size { blocks: self.volume_blocks.into(), ..size };
+        let fits = |&(may_go, size): &(MayGo, Size)| {
+            let kept = self.kept_versions(may_go).into_iter();
+            self.fits_beside(size, kept.filter(|&it| Some(it) != replica))
+        };
+        [(MayGo::All, largest), (MayGo::AllButSnapshots, size)]
+            .into_iter()
+            .find(fits)
+            .map(|it| it.0)
+    }
+
+    /// Those that must go for the replica to fit. `None`: that is not enough.
+    fn bases_in_way_of(&self, replica: VersionId, size: Size) -> Option<Vec<VersionId>> {
+        let fits_without = |gone: &&[VersionId]| {
+            let all = self.contents().versions().into_iter();
+            !self.log.store().is_short_of_space()
+                && self.fits_beside(size, all.filter(|it| *it != replica && !gone.contains(it)))
+        };
+        let of_sides = self.bases().of_sides().and_then(Base::version);
+        let bases = Vec::from_iter(self.bases().cut_version().into_iter().chain(of_sides));
+        (0..=bases.len()).map(|count| &bases[..count]).find(fits_without).map(Vec::from)
+    }
+}
