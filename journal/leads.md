@@ -57,7 +57,6 @@ Seen while following the guide on two emulated guests of a crowded host, with ca
 Independent testers had these from reading alone.
 
 - A backup's receipt whose write fails is never written later, and the `prune` of 829a8b69 deletes every receipt.
-- A node tells its peer of unbounded room until its disk is first measured. Restarts did not show it.
 - A daemon that does not own the store's files does not wait for `e4defrag`.
 - `fetch_awaits_room` could starve a large fetch near the reserve, if versions keep being dropped. The cut's base may go while the sweep is still freeing room.
 - A late write could slip through if the peer's disk stalls before it hears of a shorter patience.

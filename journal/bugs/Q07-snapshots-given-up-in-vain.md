@@ -15,14 +15,17 @@ The gain was the sum of each snapshot's distance from the volume, so a block tha
 
 A walk through the map counts the slots that only such versions hold, each once. Nothing goes for a fetch until that count reaches what is lacking. For a write, a snapshot goes only if it has a block that no copy or replica shares.
 
-An independent tester showed that the need grows while the peer sells on. So each step adds what the peer has written since the meeting. The snapshots that went before the need outgrew the room stay lost.
+That was not enough for a resync. Independent testers showed that its need grows while the peer sells on, also into blocks that the peer had trimmed in the cut. One that compares
+hashes cannot know its need at all. So a snapshot now goes for a replica only if that would fit even as large as the whole volume. [Room for a replica](../room-for-a-replica.md) has the options.
+The count still serves for a copy, whose size is known, and for bases and backups.
 
-That count misses data in blocks that the peer had trimmed in the cut, so all snapshots can still go in vain. A resync that compares by hash cannot know its size beforehand. It still takes room as a write does.
+**Cost in availability:** a disk that cannot hold a second whole volume beside its copies keeps its snapshots, even where they would have made the room. It says `DISK_FULL`, and new sales are on one
+disk until an operator releases a snapshot or gives it room. A disk of the advised size without a copy is not affected.
 
-**Cost:** while a fetch lacks room and the rough sum says that snapshots might make it, that walk runs in slices, for at most a twentieth of the time.
+**Cost in time:** while a fetch lacks room and the rough sum says that snapshots might make it, that walk runs in slices, for at most a twentieth of the time.
 
 ## Test
 
-`a_resync_that_cannot_fit_costs_no_snapshot`, `a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too`.
-
-The expected failure `a_resync_that_outgrows_the_room_costs_no_snapshot` shows the snapshots that go before the need outgrows the room.
+`a_resync_that_cannot_fit_costs_no_snapshot`, `a_copy_that_cannot_fit_costs_no_snapshot`, `a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too`,
+`a_resync_that_outgrows_the_room_costs_no_snapshot` and `a_resync_by_hash_that_cannot_fit_costs_no_snapshot`.
+`a_resync_that_fits_whatever_the_peer_sells_*` and `a_resync_that_a_small_disk_keeps_its_snapshot_from_*` show that the pair still becomes level.

@@ -1,6 +1,6 @@
 # Q95: The base fills a disk of the advised size
 
-Status: fixed, except beside a snapshot from before the divergence
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -32,16 +32,16 @@ Now the cut goes, and then the base of the sides, if the replica fits without th
 
 **Cost:** the base is `given_up` after such a second cut. It keeps no write safe. Nothing else is given up.
 
-## Still open
+## Beside a snapshot
 
-A snapshot from before the divergence shares those blocks in the same way, and both nodes then stay full. Nothing is lost. The way out is to give both disks more room.
-To release the snapshot is not enough: it stays as a spare, for repairs, until the fetch is over.
+A snapshot from before the divergence shares those blocks in the same way, and both nodes stayed full. To release it did not help, since it stayed as a spare, for repairs, until the fetch was over.
 
-The rule for bases was not extended to snapshots. It adds up a bound for each version, so it counts shared blocks many times, and would destroy snapshots that could stay.
-Nor was it extended to spares, since one may have the only sound instance of a block.
-The exact count in `tally.rs` should instead leave out the replica's missing blocks, and the pair should meet again after each drop.
+Now a fetch begins if the replica would fit without all that may be given up. Nothing goes beforehand. Each time that the fetch reaches the reserve, the next version that holds room of its own by then goes.
+A node that has refused a replica asks again four times a second, so a release or a larger disk lets it go on. See [room for a replica](../room-for-a-replica.md).
+
+**Cost:** the oldest snapshots go in such a second cut, as they would for a write. The peer's writes wait while the sweep frees the first of that room.
 
 ## Tests
 
 `a_base_gives_way_to_the_replica_before_any_disk_counts_as_full`, `a_base_gives_way_to_the_replica_after_a_second_cut` and `a_base_gives_way_to_a_replica_that_grows_while_the_link_is_up`.
-`a_snapshot_gives_way_to_the_replica_after_a_second_cut` is an expected failure.
+`a_snapshot_gives_way_to_the_replica_after_a_second_cut`, `a_snapshot_gives_way_to_a_replica_that_grows_while_the_link_is_up` and `a_replica_with_a_snapshot_in_its_way_*`.

@@ -259,6 +259,31 @@ fn a_resync_that_cannot_fit_costs_no_snapshot() {
     assert_eq!(names(&pair, B), all);
 }
 
+/// Q7. The same snapshots, and a restored disk that lacks a copy.
+#[test]
+fn a_copy_that_cannot_fit_costs_no_snapshot() {
+    let mut pair =
+        filled_with(Setup { reserve_blocks: Some(0), ..Setup::new(6, Layout::dense(600)) });
+    let all = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
+    all.iter().for_each(|name| _ = take(&mut pair, A, name));
+    write_all(&mut pair, A, 0..100);
+    pair.run_for(millis(10_000));
+    let backup = pair.back_up(B);
+    pair.split_writing(A, &[0], &Vec::from_iter(100..600));
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    pair.separate();
+    pair.restore_by_copying(&backup);
+    pair.start(B);
+    pair.limit_disk(B, Some(50));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    assert!(crate::has_problem(&pair, B, Problem::DiskFull), "the copy was not to fit");
+    assert_eq!(names(&pair, B), all);
+}
+
 /// Q7.
 #[test]
 fn a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too() {
@@ -279,7 +304,7 @@ fn a_full_disk_keeps_the_snapshots_whose_blocks_a_copy_has_too() {
     assert_eq!(names(&pair, A), ["mon", "tue"]);
 }
 
-/// Q7's rest. The snapshot makes room for what the resync lacks at first, and the peer then sells on.
+/// Q7. The snapshot would make room for what the resync lacks at first, and the peer then sells on.
 #[test]
 fn a_resync_that_outgrows_the_room_costs_no_snapshot() {
     let mut pair =

@@ -1,0 +1,10 @@
+# Tests that changed with the room for a replica
+
+Not yet checked independently. See [the decision](../room-for-a-replica.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `a_resync_that_outgrows_the_room_costs_no_snapshot` | It is no longer expected to fail. Its body is the same | Q7 is fixed |
+| `a_snapshot_gives_way_to_the_replica_after_a_second_cut` | It is no longer expected to fail. It also requires that no disk was called full, and compares both versions after a `resolve` | Q95 is fixed |
+| `a_replica_with_a_snapshot_in_its_way_is_fetched_once_the_disks_have_more_room` | Its disks are smaller, and must first say `DISK_FULL`. They then get unlimited room, as before, and in a second run room for just two volumes | Its old disks no longer fill, so it tested nothing |
+| The planted bug in `tally.rs` | `a_copy_that_cannot_fit_costs_no_snapshot` must catch it | That count no longer decides on snapshots for a resync. Its old test is unchanged |
