@@ -58,6 +58,6 @@ Independent testers had these from reading alone.
 
 - A backup's receipt whose write fails is never written later, and the `prune` of 829a8b69 deletes every receipt.
 - A daemon that does not own the store's files does not wait for `e4defrag`.
-- `fetch_awaits_room` could starve a large fetch near the reserve, if versions keep being dropped. The cut's base may go while the sweep is still freeing room.
+- At the reserve itself, a fetch waits for any dropped version, so backups that keep ending could put off the giving up of a snapshot. The cut's base may go while the sweep is still freeing room.
 - A late write could slip through if the peer's disk stalls before it hears of a shorter patience.
 - In the simulator, `a_distant_link_is_left_only_if_it_holds_sales_back` fails with the short patience and `TWINVOL_SIM_SHIFT` at 1, 3 or 8. Two packets in a row are then delayed. It was seen, and not judged.

@@ -94,19 +94,20 @@ impl Versions {
     /// The disk may have grown since it refused the replica, or an operator has released what was in the way.
     pub(super) fn make_room_for_wanted_replica(&mut self) {
         let Some(mut wanted) = self.space.wanted_replica.take() else { return };
+        let has_room =
+            !self.log.store().is_short_of_space() && self.free_bytes() >= wanted.least_bytes;
         if self.now >= wanted.next_look {
             wanted.next_look = self.now + WORTH_ANOTHER_LOOK;
-            wanted.may_go =
-                self.what_may_go_for(self.replica(), wanted.size).or(wanted.may_go_anyway);
-            wanted.may_go.take_if(|_| self.contents().is_freeing());
+            let may_go = self.what_may_go_for(self.replica(), wanted.size).or(wanted.may_go_anyway);
+            if may_go.is_some() && has_room {
+                return self.forget_wanted_room();
+            }
+            wanted.may_go = may_go.filter(|_| !self.contents().is_freeing());
         }
-        let (may_go, least_bytes) = (wanted.may_go, wanted.least_bytes);
+        let may_go = wanted.may_go.filter(|_| !has_room);
         self.space.wanted_replica = Some(wanted);
-        let Some(may_go) = may_go else { return };
-        if self.log.store().is_short_of_space() || self.free_bytes() < least_bytes {
+        if let Some(may_go) = may_go {
             self.drop_frozen(may_go);
-        } else {
-            self.forget_wanted_room();
         }
     }
 

@@ -94,8 +94,18 @@ impl Contents {
 
     /// A version has been dropped, and the sweep may yet free slots of it.
     pub fn is_freeing(&self) -> bool {
+        self.is_freeing_first(self.drops())
+    }
+
+    /// How many versions have ever been dropped.
+    pub fn drops(&self) -> u64 {
+        self.versions.drops
+    }
+
+    /// As [`Self::is_freeing`], for only the first so many that were dropped.
+    pub fn is_freeing_first(&self, drops: u64) -> bool {
         let mut segments = self.directory.within(ALL_BLOCKS);
-        segments.any(|(it, _)| !it.own_items.is_empty() && it.age.drops < self.versions.drops)
+        segments.any(|(it, _)| !it.own_items.is_empty() && it.age.drops < drops)
     }
 
     /// Picks the pages of a segment that it takes to compare two versions. A recent write takes none:
