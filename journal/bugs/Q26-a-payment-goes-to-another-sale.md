@@ -1,6 +1,6 @@
 # Q26: `recover`'s SQL ties a row to another sale, or another large object
 
-Status: fixed for keys that are one whole number, and for large objects; open for other keys that the application gives out twice
+Status: fixed for keys of any kind, and for large objects; open where [an exception](../recover-updates.md#three-exceptions-that-are-no-proof) wrongly clears a row
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -13,14 +13,16 @@ A delete and an insert looked like an update. An oid was taken for a plain numbe
 
 ## Fix
 
-In either database, an updated row whose key is a whole number without `AUTOINCREMENT` or a sequence is a suspect, unless that side has kept a higher row unchanged, or enough rows that refer to it. What the other side wrote for a suspect is `key_maybe_reused`. A row that gets a new oid is `large_object`.
+An updated row is a suspect [unless something shows that it was never gone](../recover-updates.md). What the other side wrote for a suspect is `key_maybe_reused`. A row that gets a new oid is `large_object`.
 
-Suspecting every updated parent would hold back all the sales of a till whose row has a counter. The rule is not exact: a side that makes a higher row, or ten rows that refer to the sale, again with just the same values passes it. Nor does it see a text or a key of several columns that the application gives out twice, or a number below one that is kept. Nothing in the rows tells that from an update, and suspecting each such parent would hold back the sales of every customer who has changed an address.
+At first only a table's last rows were suspected, if their key was one whole number. That missed texts, keys of several columns, and a number below one that is kept.
 
 ## Test
 
-`a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`, `a_row_that_names_a_new_large_object_gets_no_sql`. `a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_number`. Its twin `..._the_same_name` is expected to fail.
+`a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`, `a_payment_is_not_booked_on_a_sale_that_took_any_key_of_an_old_one`, `an_exported_sale_is_not_overwritten_whatever_its_key`, `a_row_that_names_a_new_large_object_gets_no_sql`.
+
+Expected to fail: `a_payment_is_not_booked_on_the_winners_next_sale_of_all_the_same_seats`, `an_exported_sale_is_not_overwritten_by_one_with_the_same_ten_lines`.
 
 ## Cost
 
-Up to two more passes over the sorted rows, and a hash in memory for each value of the updated rows at a table's end, which may be all of them. A payment for the very last sale of the base is a conflict if the winner has updated that sale.
+[More conflicts, and up to three more passes](../recover-updates.md#the-cost).

@@ -1,21 +1,28 @@
 # Q302: `recover`'s SQL removes sales that the loser had put aside
 
-Status: open, and no fix has been tried
+Status: fixed; [Q26](Q26-a-payment-goes-to-another-sale.md) names the overwrites that are left
 Found by: an independent tester.
 
 ## How it showed
 
 `recover` exited 0, and its SQL removed up to 20 of 20 mirrored sales. They were listed.
 
-## Cause
+## Cause and fix
 
-| The loser had | Why [the rule](../recover-deletes.md) misses it | A likely fix |
+[The rule](../recover-deletes.md) had exceptions that rested on no fact.
+
+| The loser had | It was taken for granted that | Now |
 |---|---|---|
-| Kept them in a materialized view, in `log/`, or in a file named `pg_*` | Such views are not compared, and `is_part_of` takes those files for PostgreSQL's | Count a changed view as a gap, and name PostgreSQL's own files |
-| Added one to a total, which the winner raised by as much | `is_left_behind` takes `same_on_winner` for brought | Count such an update as left behind |
-| Exported them, and restarted the sequence | `has_fresh_keys` trusts a sequence that went back | Compare it with the base's |
-| Exported them, and sold the same seats again | `may_overwrite` counts only beside a gap | Count it beside a changed file too |
+| Kept them in a materialized view | Only tables hold rows | Each filled view has a digest, and a new or changed one counts as a changed file |
+| Kept them in `log/`, or in a file named `pg_*` | Those are PostgreSQL's | Its own files are named one by one |
+| Added one to a total, which the winner raised by as much | `same_on_winner` is brought | It counts as left behind |
+| Exported them, and restarted the sequence, or sold the same seats again | An update is of the same row | [That must be shown](../recover-updates.md) |
+
+## Cost
+
+A sale that was in flight at the cut holds back the deletes too. Each materialized view is read in all three versions. [Many updates wait](../recover-updates.md#the-cost).
 
 ## Tests
 
-Expected to fail: `a_sale_that_the_loser_kept_in_a_materialized_view_stays`, `a_sale_that_the_loser_added_to_a_total_like_the_winners_stays`, and the two that begin `an_exported_sale_is_not_overwritten`.
+`a_sale_that_the_loser_kept_in_a_materialized_view_stays`, `only_postgres_own_files_and_an_unchanged_view_let_a_delete_in`, `a_sale_that_the_loser_added_to_a_total_like_the_winners_stays`,
+`the_next_days_sales_do_not_pass_for_counters`, and four that begin `an_exported_sale_is_not_overwritten`. The database drill's `recover-voids` shows that deletes still go in.

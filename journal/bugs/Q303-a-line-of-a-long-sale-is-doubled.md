@@ -14,7 +14,7 @@ The loser replaced one of a sale's 40 lines, and wrote to a log file. After the 
 ## Fix
 
 A new row also waits if it has a declared parent of a row in its table whose delete waits as `maybe_moved`.
-Without a foreign key, a line of such a sale is still doubled. That is a known issue.
+Without a foreign key, a line of such a sale is still doubled. That is a known issue, and [no rule on the rows](../recover-deletes.md#a-sale-that-would-be-there-twice) tells it from a void at a busy till.
 
 ## Test
 

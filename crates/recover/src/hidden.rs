@@ -1,7 +1,7 @@
 //! Rows that the loser lacks, but may have put where the SQL does not reach.
 //!
 //! No comparison can tell a void from a move: the row may have been renamed, summed up or compressed.
-//! So the SQL removes a row only if it also brings everything else that the loser wrote.
+//! So the SQL removes a row, or overwrites one that may be another, only if it also brings everything else that the loser wrote.
 //!
 //! A new row that may stand for one that stays waits too, or one sale would be there twice.
 
@@ -11,6 +11,7 @@ use crate::change::{Changes, Conflict, Rows};
 use crate::likeness;
 use crate::lines::Lines;
 use crate::plan::{Compared, Plan};
+use crate::reuse::Doubt;
 use crate::scratch::Scratch;
 use crate::ties::Facts;
 
@@ -18,6 +19,7 @@ use crate::ties::Facts;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Elsewhere {
     Nothing,
+    /// Other files, or materialized views.
     Files,
     Gap,
 }
@@ -30,10 +32,10 @@ pub(crate) struct Hidden<'a> {
     pub(crate) elsewhere: Elsewhere,
 }
 
-/// Whether the winner will lack something that this change wrote.
+/// Whether the winner may lack something that this change wrote. Its own equal change may be of another sale.
 fn is_left_behind(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflict>) -> bool {
     match conflict {
-        None | Some(Conflict::Applied | Conflict::SameOnWinner) => false,
+        None | Some(Conflict::Applied) => false,
         // SQLite's are the tables behind an index, and PostgreSQL's are large objects.
         Some(Conflict::Internal) => compared.table.database.is_some() && rows.after.is_some(),
         Some(_) => rows.after.is_some(),
@@ -42,18 +44,21 @@ fn is_left_behind(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflic
 
 impl Hidden<'_> {
     /// Whether the SQL would remove a row, or may put another in its place.
-    fn is_removal(&self, rows: &Rows) -> bool {
-        let suspects = &self.facts.suspects;
+    fn is_removal(&self, number: usize, rows: &Rows) -> bool {
+        let may_overwrite = match self.facts.doubts[number] {
+            Doubt::None | Doubt::Counter => false,
+            Doubt::Witnessed => self.elsewhere == Elsewhere::Gap,
+            Doubt::Open => true,
+        };
         rows.after.is_none()
             || (rows.before.is_some() && self.plan.tables[rows.table].may_be_remade)
-            || suspects.seems_to_overwrite(rows)
-            || (self.elsewhere == Elsewhere::Gap && suspects.may_overwrite(rows))
+            || may_overwrite
     }
 
     pub(crate) fn has_removals(&self, changes: &Changes) -> Result<bool> {
         let mut has_any = false;
-        changes.for_each(|_, rows, conflict| {
-            has_any |= conflict.is_none() && self.is_removal(rows);
+        changes.for_each(|number, rows, conflict| {
+            has_any |= conflict.is_none() && self.is_removal(number, rows);
             Ok(())
         })?;
         Ok(has_any)
@@ -62,18 +67,36 @@ impl Hidden<'_> {
     /// Marks changes until none that is left depends on a conflict, or removes what may only have moved.
     pub(crate) fn spread(&self, changes: &mut Changes) -> Result<()> {
         self.facts.spread(&mut changes.conflicts)?;
+        self.hold_back_removals(changes)?;
+        self.hold_back_stand_ins(changes)?;
+        // Those may be the first rows that are left behind.
+        if self.hold_back_removals(changes)? {
+            self.hold_back_stand_ins(changes)?;
+        }
+        Ok(())
+    }
+
+    /// All of them, if anything is left behind. Returns whether it has marked any.
+    fn hold_back_removals(&self, changes: &mut Changes) -> Result<bool> {
         let mut lacks_any = self.elsewhere != Elsewhere::Nothing;
         let mut removals = vec![false; changes.conflicts.len()];
         changes.for_each(|number, rows, conflict| {
             lacks_any |= is_left_behind(&self.plan.tables[rows.table], rows, conflict);
-            removals[number] = conflict.is_none() && self.is_removal(rows);
+            removals[number] = conflict.is_none() && self.is_removal(number, rows);
             Ok(())
         })?;
         if !lacks_any || !removals.contains(&true) {
-            return Ok(());
+            return Ok(false);
         }
         let held = changes.conflicts.iter_mut().zip(removals).filter(|it| it.1);
         held.for_each(|it| *it.0 = Some(Conflict::MaybeMoved));
+        Ok(true)
+    }
+
+    fn hold_back_stand_ins(&self, changes: &mut Changes) -> Result<()> {
+        if changes.conflicts.iter().all(Option::is_none) {
+            return Ok(());
+        }
         likeness::hold_back_stand_ins(self.plan, self.versions, changes, self.scratch)?;
         self.facts.spread(&mut changes.conflicts)
     }

@@ -2,38 +2,32 @@
 //!
 //! A purge has too many values for memory, so they meet in a sorter. Two sieves keep most others out of that.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use anyhow::Result;
 
 use crate::change::{Changes, Conflict, Rows};
 use crate::lines::{Lines, Sorter};
-use crate::plan::Plan;
+use crate::plan::{Compared, Plan};
 use crate::scratch::Scratch;
+use crate::sieve::{HASH_DIGITS, REPEATS, Recent, Sieve, hash};
 use crate::value::{self, Row, Value, loosely};
 use crate::walk::Walk;
 
 /// A value that more of the loser's rows have, such as a day or a fare, does not tie two of them together.
-const RARE: usize = 32;
-const SIEVE_BYTES: usize = 16 << 20;
-const RECENT_HASHES: usize = 1 << 18;
-const HASH_DIGITS: usize = 16;
+const RARE: usize = REPEATS - 1;
+/// Shorter numbers meet in unrelated columns by chance.
+const LONG_NUMBER_DIGITS: usize = 4;
 
 /// What has a hash, in the order in which they sort: any of the loser's rows, one that stays, or a new one.
 const COUNTED: char = 'a';
 const STAYING: char = 'b';
 const NEW: char = 'c';
 
-fn hash(what: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    what.hash(&mut hasher);
-    hasher.finish()
-}
-
-/// A text is the same in any column. A number means something only in its own.
+/// A text or a long number is the same in any column. A short number means something only in its own.
 fn values(table: usize, row: &Row) -> impl Iterator<Item = u64> {
-    row.iter().enumerate().filter(|it| *it.1 != Value::Null).map(move |(at, value)| {
-        hash((matches!(value, Value::Number(_)).then_some((table, at)), loosely(value)))
+    row.iter().enumerate().filter(|it| *it.1 != Value::Null).flat_map(move |(at, value)| {
+        let (text, is_number) = (loosely(value), matches!(value, Value::Number(_)));
+        let anywhere = (!is_number || text.len() >= LONG_NUMBER_DIGITS).then(|| hash(&text));
+        anywhere.into_iter().chain(is_number.then(|| hash((table, at, &text))))
     })
 }
 
@@ -48,49 +42,25 @@ fn traits(plan: &Plan<'_>, number: usize, row: &Row) -> impl Iterator<Item = u64
     values(number, row).chain(parents)
 }
 
-/// What this change would take from its row. A value that an update keeps has gone nowhere.
+/// What this change would take from its row, and the key by which other rows may name that.
+/// Any other value that an update keeps has gone nowhere.
 fn lost_traits(plan: &Plan<'_>, rows: &Rows) -> impl Iterator<Item = u64> {
-    let kept = Vec::from_iter(rows.after.iter().flat_map(|it| traits(plan, rows.table, it)));
+    let mut after = rows.after.clone();
+    if let (Some(row), &[key]) = (&mut after, &plan.tables[rows.table].key[..]) {
+        row[key] = Value::Null;
+    }
+    let kept = Vec::from_iter(after.iter().flat_map(|it| traits(plan, rows.table, it)));
     let old = rows.before.iter().flat_map(|it| traits(plan, rows.table, it));
     old.filter(move |it| !kept.contains(it))
 }
 
-fn slot(hash: u64, slots: usize) -> usize {
-    usize::try_from(hash % slots as u64).expect("it is below a usize")
-}
-
-/// A set of a fixed size, which may also have hashes that were never added.
-#[derive(Default)]
-struct Sieve(Vec<u8>);
-
-impl Sieve {
-    fn add(&mut self, hash: u64) {
-        self.0.resize(SIEVE_BYTES, 0);
-        self.0[slot(hash / 8, SIEVE_BYTES)] |= 1 << (hash % 8);
-    }
-
-    fn may_have(&self, hash: u64) -> bool {
-        self.0.get(slot(hash / 8, SIEVE_BYTES)).is_some_and(|it| it & (1 << (hash % 8)) != 0)
-    }
-
-    fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
-
-/// Spares the sorter most repeats of a common hash. The first `RARE + 1` always reach it.
-struct Recent(Vec<(u64, usize)>);
-
-impl Recent {
-    fn new() -> Recent {
-        Recent(vec![(0, 0); RECENT_HASHES])
-    }
-
-    fn admits(&mut self, hash: u64) -> bool {
-        let seen = &mut self.0[slot(hash, RECENT_HASHES)];
-        *seen = (hash, if seen.0 == hash { seen.1 + 1 } else { 0 });
-        seen.1 <= RARE
-    }
+/// Whether the winner keeps a row that the loser has removed, or may have replaced.
+fn stays(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflict>) -> bool {
+    let is_delete = rows.after.is_none() && rows.winner.is_some() && compared.obstacle.is_none();
+    // The rows of a table that was made again were put aside as a whole, so no new one stands for them.
+    !compared.may_be_remade
+        && conflict
+            .is_some_and(|it| it == Conflict::MaybeMoved || (is_delete && it != Conflict::Applied))
 }
 
 /// Makes them conflicts too.
@@ -102,9 +72,7 @@ pub(crate) fn hold_back_stand_ins(
 ) -> Result<()> {
     let for_each_staying = |visit: &mut dyn FnMut(u64) -> Result<()>| {
         changes.for_each(|_, rows, conflict| {
-            // The rows of a table that was made again were put aside as a whole, so no new one stands for them.
-            let is_remade = plan.tables[rows.table].may_be_remade;
-            if conflict == Some(Conflict::MaybeMoved) && !is_remade {
+            if stays(&plan.tables[rows.table], rows, conflict) {
                 lost_traits(plan, rows).try_for_each(&mut *visit)?;
             }
             Ok(())
@@ -121,7 +89,12 @@ pub(crate) fn hold_back_stand_ins(
     let mut sorter = Sorter::new(scratch)?;
     changes.for_each(|number, rows, conflict| {
         if conflict.is_none() && rows.before.is_none() {
-            for hash in traits(plan, rows.table, rows.latest()).filter(|&it| staying.may_have(it)) {
+            // A number that a sequence has just given out may be any other table's old one.
+            let (compared, mut row) = (&plan.tables[rows.table], rows.latest().clone());
+            if compared.has_fresh_keys {
+                row[compared.key[0]] = Value::Null;
+            }
+            for hash in traits(plan, rows.table, &row).filter(|&it| staying.may_have(it)) {
                 shared.add(hash);
                 sorter.add(format!("{hash:0HASH_DIGITS$x}{NEW}{number}").as_bytes())?;
             }

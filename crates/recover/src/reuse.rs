@@ -1,92 +1,96 @@
 //! Keys that a side may have given to another row.
 //!
-//! Without `AUTOINCREMENT`, SQLite numbers a new row one above the highest, and so may an application. A void of the last sale and
-//! a new sale then look like an update, and the other side's payment for the first would go to the second.
-//! An updated row is a *suspect* unless that side shows that it was never gone:
+//! A void and a new sale with the same key look like an update. The SQL would then overwrite the first sale, or
+//! book the other side's payment for it on the second. So an updated row is a *suspect*, whatever its key, unless:
 //!
-//! - it has kept a higher row of that table unchanged, or
-//! - it has updated many such rows, and this one has kept what tells them apart, and all that any other has kept, as when all prices rise, or
-//! - it has kept rows that refer to it, more than a new sale could repeat by chance.
+//! - its key is a UUID, or comes from a sequence that has not gone back, or
+//! - it has its old hidden rowid, below that of an unchanged row, where SQLite would have put no new row, or
+//! - the update only fills in nulls, or
+//! - that side has kept rows that refer to it, more than a new sale could repeat by chance, or
+//! - the winner has updated many rows alike, as when all prices rise.
 //!
-//! Only the first is proof. So the others do not let the loser overwrite a row that it may have moved elsewhere.
+//! The last two are no proof. Without them, one busy till or one price list would keep out all the loser's sales.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
 
-use crate::change::Rows;
-use crate::lines::Lines;
-use crate::moves::Moves;
-use crate::plan::Plan;
-use crate::value::{self, Row};
+use crate::counters::Counters;
+use crate::lines::{Lines, Sorter};
+use crate::plan::{Compared, Plan};
+use crate::scratch::Scratch;
+use crate::sieve::{HASH_DIGITS, Recent, Sieve, hash};
+use crate::value::{self, Row, Value, loosely};
 use crate::walk::Walk;
 
 /// So many rows whose own keys could have come again too count as much as one whose key could not.
 const WITNESSES: usize = 10;
+/// The different values of a column are counted up to here.
+const MOST_VARIETY: usize = 4096;
 
-/// A table's number, and a key of it.
-pub(crate) type Parent = (usize, i64);
+/// What has a hash, in the order in which they sort.
+const WITNESS: char = 'a';
+const SUSPECT: char = 'b';
 
-pub(crate) struct Suspects {
-    /// For each table, the columns that hold such a key through one foreign key or several, each with that key's table.
-    carriers: Vec<BTreeSet<(usize, usize)>>,
-    /// Whether the loser, and whether the winner, may have reused it.
-    sides: HashMap<Parent, [bool; 2]>,
-    /// For each table, its key's column, and the keys that the loser updated above the last row that it kept.
-    highest: HashMap<usize, (usize, HashSet<i64>)>,
-    /// The tables that gained and lost no row on the loser, while others gained some.
-    may_count: HashSet<usize>,
+/// Whether one side's update may be a delete and an insert.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Doubt {
+    None,
+    /// It is one of its table's last rows, and only rows that refer to it speak for it.
+    Witnessed,
+    /// It may be, but if it were held back, the winner would give out the loser's numbers again.
+    Counter,
+    Open,
 }
 
-fn number(value: &value::Value) -> Option<i64> {
-    String::from_utf8_lossy(&value::loosely(value)).trim().parse().ok()
+impl Doubt {
+    /// Then the other side must not have written for the row.
+    pub(crate) fn is_suspect(self) -> bool {
+        matches!(self, Doubt::Counter | Doubt::Open)
+    }
 }
 
-/// An updated row's key, and for each other column a hash of its value, and whether it has kept that.
-type Update = (i64, Vec<(u64, bool)>);
-
-fn update(key: usize, rows: [&[u8]; 2]) -> Option<Update> {
-    let [before, after] = rows.map(value::decode);
-    let columns = before.iter().zip(&after).enumerate().filter(|it| it.0 != key);
-    let columns = columns.map(|(_, (old, new))| {
-        let mut hasher = DefaultHasher::new();
-        new.bytes().hash(&mut hasher);
-        (hasher.finish(), old == new)
-    });
-    Some((number(&before[key])?, columns.collect()))
+/// Columns that name a row of `origin`, through one foreign key or several.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Carrier {
+    origin: usize,
+    /// In ascending order.
+    of_origin: Vec<usize>,
+    columns: Vec<usize>,
 }
 
-/// The columns that have kept many different values, and more than any column has new ones. New rows in the
-/// old ones' places would differ from each other in what is new about them.
-fn naming_columns(updates: &[Update]) -> Vec<usize> {
-    let columns = 0..updates.first().map_or(0, |it| it.1.len());
-    let variety = |at: usize, is_kept: bool| {
-        let values = updates.iter().map(|it| it.1[at]).filter(|it| it.1 == is_kept);
-        values.collect::<HashSet<_>>().len()
-    };
-    let of_the_new = columns.clone().map(|at| variety(at, false)).max().unwrap_or(0);
-    columns.filter(|&at| variety(at, true) >= WITNESSES.max(of_the_new + 1)).collect()
+impl Carrier {
+    fn name(&self, row: &Row) -> Option<u64> {
+        let part = |&at: &usize| {
+            let value = Some(&row[at]).filter(|it| **it != Value::Null)?;
+            Some(value::whole_number(value).ok_or_else(|| loosely(value)))
+        };
+        let parts = self.columns.iter().map(part).collect::<Option<Vec<_>>>()?;
+        Some(hash((self.origin, &self.of_origin, parts)))
+    }
 }
 
-fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
+fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<Carrier>> {
     let mut links = Vec::new();
     for (child, table) in plan.tables.iter().map(|it| it.table).enumerate() {
-        for reference in &table.references {
-            let Some(parent) = plan.number_of(table, &reference.parent) else { continue };
-            links.extend(reference.columns.iter().zip(&reference.to).filter_map(|(own, to)| {
-                Some((child, table.column(own)?, parent, plan.tables[parent].table.column(to)?))
-            }));
-        }
+        links.extend(table.references.iter().filter_map(|it| {
+            let parent = plan.number_of(table, &it.parent)?;
+            let to = plan.tables[parent].table.positions(&it.to)?;
+            Some((child, table.positions(&it.columns)?, parent, to))
+        }));
     }
     let mut carriers = vec![BTreeSet::new(); plan.tables.len()];
     loop {
         let mut has_grown = false;
-        for &(child, own, parent, to) in &links {
-            let is_key = plan.tables[parent].reuses_keys && plan.tables[parent].key == [to];
-            let carried = carriers[parent].iter().filter(|it: &&(usize, usize)| it.0 == to);
-            for origin in Vec::from_iter(carried.map(|it| it.1).chain(is_key.then_some(parent))) {
-                has_grown |= carriers[child].insert((own, origin));
+        for (child, own, parent, to) in &links {
+            let mut columns = to.clone();
+            columns.sort_unstable();
+            let direct = Carrier { origin: *parent, of_origin: columns.clone(), columns };
+            for carrier in Vec::from_iter(carriers[*parent].iter().cloned().chain([direct])) {
+                let in_child = |at| own.get(to.iter().position(|it| it == at)?).copied();
+                if let Some(columns) = carrier.columns.iter().map(in_child).collect() {
+                    has_grown |= carriers[*child].insert(Carrier { columns, ..carrier });
+                }
             }
         }
         if !has_grown {
@@ -95,141 +99,260 @@ fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
     }
 }
 
-impl Suspects {
-    pub(crate) fn find(plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<Suspects> {
-        let mut suspects = Suspects {
-            carriers: find_carriers(plan),
-            sides: HashMap::new(),
-            highest: HashMap::new(),
-            may_count: HashSet::new(),
-        };
-        let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
-        if plan.has_base && plan.tables.iter().any(|it| it.reuses_keys) {
-            suspects.add_highest_updates(plan, versions)?;
+fn has_a_uuid(compared: &Compared<'_>, row: &Row) -> bool {
+    let is_uuid = |value: &Value| match value {
+        Value::Blob(bytes) => bytes.len() == 16,
+        _ => {
+            let parts = value.bytes().split(|&it| it == b'-');
+            parts.clone().map(<[u8]>::len).eq([8, 4, 4, 4, 12])
+                && parts.flatten().all(u8::is_ascii_hexdigit)
         }
-        if !suspects.sides.is_empty() {
-            suspects.clear_by_witnesses(plan, versions)?;
-        }
-        let moves = Moves::all(plan);
-        for (&table, (_, keys)) in &suspects.highest {
-            // What refers to such a row waits with it.
-            for &key in
-                keys.iter().filter(|_| parents.contains(&table) && moves[table].has_a_goal())
-            {
-                suspects.sides.entry((table, key)).or_default()[0] = true;
+    };
+    matches!(compared.key[..], [at] if is_uuid(&row[at]))
+}
+
+/// Whether the loser, and whether the winner, has updated this row.
+fn are_updates([base, sides @ ..]: [&[u8]; 3]) -> [bool; 2] {
+    sides.map(|it| !base.is_empty() && !it.is_empty() && it != base)
+}
+
+/// For each column of a table, the values that the winner's updates have kept, and those that they have brought.
+#[derive(Default)]
+struct Variety(Vec<[HashSet<u64>; 2]>);
+
+impl Variety {
+    fn add(&mut self, before: &Row, after: &Row) {
+        self.0.resize_with(before.len(), Default::default);
+        for (sets, (old, new)) in self.0.iter_mut().zip(before.iter().zip(after)) {
+            let set = &mut sets[usize::from(old != new)];
+            if set.len() < MOST_VARIETY {
+                set.insert(hash(new.bytes()));
             }
+        }
+    }
+
+    /// The columns that any update has kept, if one of them tells the rows apart better than all that is new.
+    /// New rows in the old ones' places would differ from each other in what is new about them.
+    fn kept_columns(self, key: &[usize]) -> Option<Vec<usize>> {
+        let of_the_new = self.0.iter().map(|it| it[1].len()).max()?;
+        let kept = (0..self.0.len()).filter(|at| !key.contains(at) && !self.0[*at][0].is_empty());
+        let names_them = |at: usize| self.0[at][0].len() >= WITNESSES.max(of_the_new + 1);
+        kept.clone().any(names_them).then(|| kept.collect())
+    }
+}
+
+/// What the whole of one table shows. Updated rows are numbered from 0, through all tables.
+#[derive(Clone, Default)]
+struct Survey {
+    /// The first updated row above the last row that the loser has kept unchanged.
+    first_of_the_last: usize,
+    /// A side's sequence stands below a key of the base. Its own value in the base says less, since a crash moves it on.
+    has_gone_back: bool,
+    /// The highest hidden rowid of a row that the loser, and that the winner, has kept unchanged.
+    highest_rowids: [Option<i64>; 2],
+    /// If the winner has updated many rows alike.
+    kept_columns: Option<Vec<usize>>,
+}
+
+/// `None` if no row is updated.
+fn survey(
+    plan: &Plan<'_>,
+    versions: &[Lines; 3],
+    counters: &mut Counters,
+) -> Result<Option<Vec<Survey>>> {
+    let mut surveys = vec![Survey::default(); plan.tables.len()];
+    let (mut number, mut current, mut variety) = (0, 0, Variety::default());
+    Walk::over(versions, |walk| {
+        let Walk { table, key, rows: rows @ [base, loser, winner], .. } = walk;
+        if table != current {
+            let last = std::mem::take(&mut variety);
+            surveys[current].kept_columns = last.kept_columns(&plan.tables[current].key);
+            current = table;
+        }
+        let updates = are_updates(rows);
+        if updates[1] {
+            variety.add(&value::decode(base), &value::decode(winner));
+        }
+        counters.note(table, plan.tables[table].table, number, [base, loser]);
+        number += usize::from(updates.contains(&true));
+        if plan.tables[table].has_fresh_keys && !base.is_empty() {
+            let key = value::decode(&key[1..]).first().and_then(value::whole_number);
+            surveys[table].has_gone_back |= key > plan.tables[table].last_key;
+        }
+        let highest = surveys[table].highest_rowids.iter_mut().zip(walk.kept_rowids());
+        for ((highest, rowid), _) in highest.zip(updates).filter(|it| !it.1) {
+            *highest = rowid.max(*highest);
+        }
+        // Only keys without a sign come in the order of their values.
+        if !base.is_empty() && loser == base && !key.contains(&b'-') {
+            surveys[table].first_of_the_last = number;
+        }
+        Ok(())
+    })?;
+    if let Some(last) = surveys.get_mut(current) {
+        last.kept_columns = variety.kept_columns(&plan.tables[current].key);
+    }
+    Ok(Some(surveys).filter(|_| number > 0))
+}
+
+pub(crate) struct Suspects {
+    /// For each table, what it refers to.
+    carriers: Vec<BTreeSet<Carrier>>,
+    /// For each table, its own columns that others refer to.
+    names: Vec<BTreeSet<Carrier>>,
+    /// It has the names of all suspects.
+    sieve: Sieve,
+    /// The loser's and the winner's, for each row that either has updated.
+    doubts: Vec<[Doubt; 2]>,
+    next: usize,
+}
+
+impl Suspects {
+    pub(crate) fn find(
+        plan: &Plan<'_>,
+        versions: &[Lines; 3],
+        scratch: &Scratch,
+    ) -> Result<Suspects> {
+        let (carriers, mut names) = (find_carriers(plan), vec![BTreeSet::new(); plan.tables.len()]);
+        for it in carriers.iter().flatten() {
+            names[it.origin].insert(Carrier { columns: it.of_origin.clone(), ..it.clone() });
+        }
+        let mut suspects =
+            Suspects { carriers, names, sieve: Sieve::default(), doubts: Vec::new(), next: 0 };
+        let mut counters = Counters::default();
+        let Some(surveys) = survey(plan, versions, &mut counters)? else { return Ok(suspects) };
+        let mut sorter = Sorter::new(scratch)?;
+        suspects.add_updates(plan, versions, &surveys, &mut sorter)?;
+        if !suspects.sieve.is_empty() {
+            suspects.add_witnesses(plan, versions, &mut sorter)?;
+            suspects.clear_the_witnessed(&sorter.finish()?)?;
+        }
+        for number in counters.finish() {
+            let doubt = &mut suspects.doubts[number][0];
+            *doubt = if doubt.is_suspect() { Doubt::Counter } else { Doubt::None };
         }
         Ok(suspects)
     }
 
-    fn add_highest_updates(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
-        let mut updated = vec![[Vec::new(), Vec::new()]; plan.tables.len()];
-        let (mut steady, mut has_new_rows) = (HashSet::from_iter(0..plan.tables.len()), false);
-        Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
-            if base.is_empty() != sides[0].is_empty() {
-                steady.remove(&table);
-                has_new_rows |= base.is_empty();
-            }
-            if base.is_empty() || !plan.tables[table].reuses_keys {
+    fn add_updates(
+        &mut self,
+        plan: &Plan<'_>,
+        versions: &[Lines; 3],
+        surveys: &[Survey],
+        sorter: &mut Sorter,
+    ) -> Result<()> {
+        Walk::over(versions, |walk| {
+            let Walk { table, rows: rows @ [base, sides @ ..], .. } = walk;
+            let updates = are_updates(rows);
+            if !updates.contains(&true) {
                 return Ok(());
             }
-            for (row, updated) in sides.into_iter().zip(&mut updated[table]) {
-                // Only keys without a sign come in the order of their values.
-                if row == base && !key.contains(&b'-') {
-                    updated.clear();
-                } else if row != base && !row.is_empty() {
-                    updated.extend(update(plan.tables[table].key[0], [base, row]));
+            let (compared, survey, before) =
+                (&plan.tables[table], &surveys[table], value::decode(base));
+            let (number, mut doubts) = (self.doubts.len(), [Doubt::None; 2]);
+            let is_last = number >= survey.first_of_the_last;
+            for side in (0..2).filter(|&it| updates[it] && !has_a_uuid(compared, &before)) {
+                let after = value::decode(sides[side]);
+                let is_kept = |&at: &usize| before[at] == after[at];
+                let loses_nothing =
+                    (0..before.len()).all(|at| is_kept(&at) || before[at] == Value::Null);
+                let is_fresh = compared.has_fresh_keys && !survey.has_gone_back;
+                let is_same_row = if side == 0 {
+                    // A sequence that was set back may have passed its old end again, but not a row that was kept.
+                    is_fresh && !is_last
+                } else {
+                    is_fresh
+                        || survey.kept_columns.as_ref().is_some_and(|it| it.iter().all(is_kept))
+                };
+                let rowid = walk.kept_rowids()[side];
+                let has_stayed = rowid.is_some() && rowid < survey.highest_rowids[side];
+                if loses_nothing || has_stayed || is_same_row {
+                    continue;
+                }
+                doubts[side] = Doubt::Open;
+                for name in self.names[table].iter().filter_map(|it| it.name(&before)) {
+                    self.sieve.add(name);
+                    let (hash, is_last) = (hash((name, side)), u8::from(is_last));
+                    let line = format!("{hash:0HASH_DIGITS$x}{SUSPECT}{side}{is_last}{number}");
+                    sorter.add(line.as_bytes())?;
                 }
             }
+            self.doubts.push(doubts);
             Ok(())
-        })?;
-        if has_new_rows {
-            self.may_count = steady;
-        }
-        for (table, sides) in updated.into_iter().enumerate() {
-            if !sides[0].is_empty() {
-                let keys = sides[0].iter().map(|it| it.0).collect();
-                self.highest.insert(table, (plan.tables[table].key[0], keys));
-            }
-            for (side, updates) in sides.into_iter().enumerate() {
-                let is_named = !naming_columns(&updates).is_empty();
-                let all = 0..updates.first().map_or(0, |it| it.1.len());
-                let kept = Vec::from_iter(all.filter(|&at| updates.iter().any(|it| it.1[at].1)));
-                for (key, columns) in updates {
-                    if !is_named || kept.iter().any(|&at| !columns[at].1) {
-                        self.sides.entry((table, key)).or_default()[side] = true;
-                    }
-                }
-            }
-        }
-        Ok(())
+        })
     }
 
-    fn clear_by_witnesses(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
-        let mut witnesses = HashMap::<Parent, [usize; 2]>::new();
+    fn add_witnesses(
+        &self,
+        plan: &Plan<'_>,
+        versions: &[Lines; 3],
+        sorter: &mut Sorter,
+    ) -> Result<()> {
+        let mut recent = Recent::new();
         Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
             if base.is_empty() || self.carriers[table].is_empty() {
                 return Ok(());
             }
-            let compared = &plan.tables[table];
+            let (compared, row) = (&plan.tables[table], value::decode(base));
             // A reference that may be null can leave and come back while its row stays.
-            let could_come_again = !compared.has_fresh_keys
-                || self.carriers[table].iter().any(|&(at, _)| {
-                    compared.key.contains(&at) || !compared.table.columns[at].not_null
-                });
-            for parent in self.referred_to_by(table, &value::decode(base)) {
-                let counts = witnesses.entry(parent).or_default().iter_mut().zip(sides);
-                counts
-                    .filter(|it| it.1 == base)
-                    .for_each(|it| *it.0 += if could_come_again { 1 } else { WITNESSES });
+            let could_come_again = !(compared.has_fresh_keys || has_a_uuid(compared, &row))
+                || self.carriers[table]
+                    .iter()
+                    .flat_map(|it| &it.columns)
+                    .any(|at| compared.key.contains(at) || !compared.table.columns[*at].not_null);
+            let weight = if could_come_again { 1 } else { WITNESSES };
+            for name in self.referred_to_by(table, &row) {
+                for hash in (0..2).filter(|&it| sides[it] == base).map(|it| hash((name, it))) {
+                    if recent.admits(hash) {
+                        sorter.add(format!("{hash:0HASH_DIGITS$x}{WITNESS}{weight}").as_bytes())?;
+                    }
+                }
             }
             Ok(())
-        })?;
-        for (parent, counts) in witnesses {
-            self.sides
-                .entry(parent)
-                .and_modify(|it| *it = [0, 1].map(|side| it[side] && counts[side] < WITNESSES));
+        })
+    }
+
+    fn clear_the_witnessed(&mut self, sorted: &Lines) -> Result<()> {
+        let (mut reader, mut current, mut count) = (sorted.read()?, String::new(), 0);
+        while let Some(line) = reader.line() {
+            let (hash, role) = str::from_utf8(line)?.split_at(HASH_DIGITS);
+            if hash != current {
+                hash.clone_into(&mut current);
+                count = 0;
+            }
+            if let Some(weight) = role.strip_prefix(WITNESS) {
+                count += weight.parse::<usize>()?;
+            } else if count >= WITNESSES {
+                let (side, is_last, number) = (&role[1..2], &role[2..3] == "1", &role[3..]);
+                self.doubts[number.parse::<usize>()?][side.parse::<usize>()?] =
+                    if is_last { Doubt::Witnessed } else { Doubt::None };
+            }
+            reader.advance()?;
         }
-        self.sides.retain(|_, it| it.contains(&true));
         Ok(())
     }
 
-    /// Whether this update of the loser's may be a delete and an insert.
-    pub(crate) fn may_overwrite(&self, rows: &Rows) -> bool {
-        self.highest
-            .get(&rows.table)
-            .zip(rows.before.as_ref())
-            .is_some_and(|((at, keys), row)| number(&row[*at]).is_some_and(|it| keys.contains(&it)))
+    /// The loser's and the winner's. It must be asked for each key of a walk, in turn.
+    pub(crate) fn next(&mut self, rows: [&[u8]; 3]) -> [Doubt; 2] {
+        if !are_updates(rows).contains(&true) {
+            return [Doubt::None; 2];
+        }
+        self.next += 1;
+        self.doubts[self.next - 1]
     }
 
-    /// It may be, and nothing speaks against that.
-    pub(crate) fn seems_to_overwrite(&self, rows: &Rows) -> bool {
-        let key = self.highest.get(&rows.table).zip(rows.before.as_ref());
-        key.and_then(|((at, _), row)| self.of(rows.table, &row[*at])).is_some_and(|it| it.1[0])
-            && !self.is_counter(rows)
+    /// The names of the suspects that this row refers to, and of a few other rows.
+    pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = u64> {
+        self.sift(&self.carriers[table], row)
     }
 
-    /// One whole number has risen beside new rows elsewhere. Held back, it would give out their numbers again.
-    fn is_counter(&self, rows: &Rows) -> bool {
-        let Some((before, after)) = rows.before.as_ref().zip(rows.after.as_ref()) else {
-            return false;
-        };
-        let changed = Vec::from_iter(before.iter().zip(after).filter(|it| it.0 != it.1));
-        let has_risen = |old, new| number(old).is_some_and(|old| number(new) > Some(old));
-        self.may_count.contains(&rows.table)
-            && matches!(changed[..], [(old, new)] if has_risen(old, new))
+    /// Those by which others refer to this row, if it may be a suspect.
+    pub(crate) fn names_of(&self, table: usize, row: &Row) -> impl Iterator<Item = u64> {
+        self.sift(&self.names[table], row)
     }
 
-    pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {
-        let carriers = self.carriers[table].iter().filter(|_| !self.sides.is_empty());
-        let parents =
-            carriers.filter_map(|&(column, parent)| Some((parent, number(&row[column])?)));
-        parents.filter(|it| self.sides.contains_key(it))
-    }
-
-    /// Whether the loser, and whether the winner, may have reused this row's key.
-    pub(crate) fn of(&self, table: usize, key: &value::Value) -> Option<(Parent, [bool; 2])> {
-        let parent = (table, number(Some(key).filter(|_| !self.sides.is_empty())?)?);
-        Some((parent, *self.sides.get(&parent)?))
+    fn sift(&self, carriers: &BTreeSet<Carrier>, row: &Row) -> impl Iterator<Item = u64> {
+        let carriers = carriers.iter().filter(|_| !self.sieve.is_empty());
+        carriers.filter_map(|it| it.name(row)).filter(|&it| self.sieve.may_have(it))
     }
 }

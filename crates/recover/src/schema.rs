@@ -13,6 +13,8 @@ pub(crate) struct Catalogue {
     pub(crate) unlogged: Vec<Table>,
     pub(crate) indexes: Vec<Index>,
     pub(crate) sequences: Vec<Sequence>,
+    /// The names and digests of PostgreSQL's materialized views, whose rows are not listed.
+    pub(crate) unlisted: BTreeSet<String>,
     /// What this version has that cannot be compared.
     pub(crate) gaps: Vec<String>,
     /// SQLite's count of the commits to its file, which never falls.
@@ -29,6 +31,10 @@ impl Catalogue {
         self.sequences.iter().find(|it| it.database.is_none() && it.name == table.name)?.last
     }
 
+    pub(crate) fn sequence(&self, beside: &Table, name: &Name) -> Option<&Sequence> {
+        self.sequences.iter().find(|it| it.database == beside.database && it.name == *name)
+    }
+
     pub(crate) fn index(&self, like: &Index) -> Option<&Index> {
         self.indexes.iter().find(|it| it.name == like.name)
     }
@@ -43,6 +49,9 @@ pub(crate) struct Sequence {
     pub(crate) last: Option<i64>,
     #[serde(default)]
     pub(crate) cycles: bool,
+    /// PostgreSQL gives it another whenever it is restarted.
+    #[serde(default)]
+    pub(crate) file: u32,
 }
 
 /// One of SQLite's that the database does not keep up to date by itself, such as a full-text index.
@@ -102,6 +111,9 @@ pub(crate) struct Table {
     #[serde(default)]
     pub(crate) has_hidden_ties: bool,
     pub(crate) has_primary_key: bool,
+    /// SQLite numbers its rows, and no column shows or sets that number.
+    #[serde(default)]
+    pub(crate) has_hidden_rowids: bool,
     pub(crate) references: Vec<Reference>,
     #[serde(default)]
     pub(crate) is_partitioned: bool,

@@ -109,6 +109,12 @@ pub(crate) struct OtherFiles {
     pub(crate) new_database: Option<String>,
 }
 
+/// The files and folders that PostgreSQL keeps in its data directory.
+const CLUSTERS_OWN: &str = "PG_VERSION base current_logfiles global pg_commit_ts pg_dynshmem \
+    pg_hba.conf pg_ident.conf pg_logical pg_multixact pg_notify pg_replslot pg_serial pg_snapshots \
+    pg_stat pg_stat_tmp pg_subtrans pg_tblspc pg_twophase pg_wal pg_xact postgresql.auto.conf \
+    postgresql.conf postmaster.opts postmaster.pid";
+
 /// Whether the database's own program writes this file. Its path is from the top of the version.
 fn is_part_of(database: &Database, file: &Path) -> bool {
     let own = database.path().components().filter(|it| matches!(it, Component::Normal(_)));
@@ -119,11 +125,10 @@ fn is_part_of(database: &Database, file: &Path) -> bool {
             matches!(ending, Some(b"" | b"-wal" | b"-shm" | b"-journal"))
         }
         Database::Postgres(..) => {
-            let top = file.strip_prefix(own).ok().and_then(|it| it.iter().next()?.to_str());
-            top.is_some_and(|top| {
-                ["base", "global", "log", "current_logfiles", "PG_VERSION"].contains(&top)
-                    || ["pg_", "postmaster.", "postgresql."].iter().any(|it| top.starts_with(it))
-            })
+            let inside = file.strip_prefix(own).ok().and_then(Path::to_str).unwrap_or_default();
+            let is_log = inside.starts_with("log/postgresql-") && inside.ends_with(".log");
+            let top = inside.split('/').next();
+            is_log || CLUSTERS_OWN.split_whitespace().any(|it| Some(it) == top)
         }
     }
 }

@@ -192,6 +192,12 @@ const WINNER: &str =
     DELETE FROM sales WHERE id IN (5, 6);
     INSERT INTO sales VALUES (20, 'a20', 2), (30, 'both', 2); INSERT INTO payments VALUES (9, 7);";
 
+/// Only a sequence shows that PostgreSQL's updated row is the same row. The first table gets one.
+fn numbered(tables: &str) -> String {
+    let sequence = "CREATE SEQUENCE ids; SELECT setval('ids', 12);";
+    sequence.to_owned() + &tables.replacen("id int", "id int DEFAULT nextval('ids')", 1)
+}
+
 fn lists_and_applies_once(split: &Split) {
     assert!(split.recover().gaps.is_empty());
     let expected = [
@@ -249,17 +255,13 @@ fn lists_and_applies_once(split: &Split) {
 #[test]
 fn a_void_goes_in_if_all_else_does_and_nothing_has_come_to_refer_to_it() {
     for split in [Split::sqlite, Split::postgres] {
-        let same = "UPDATE sales SET fare = 6 WHERE id = 4;";
-        let loser = format!(
-            "DELETE FROM payments WHERE id = 1; DELETE FROM sales WHERE id IN (1, 7); {same}
-            INSERT INTO sales VALUES (22, 'b22', 1);"
-        );
-        let split = split(DEPOT, &loser, &format!("{same} INSERT INTO payments VALUES (9, 7);"));
+        let loser = "DELETE FROM payments WHERE id = 1; DELETE FROM sales WHERE id IN (1, 7);
+            INSERT INTO sales VALUES (22, 'b22', 1);";
+        let split = split(DEPOT, loser, "INSERT INTO payments VALUES (9, 7);");
         split.recover();
         let expected = [
             "payments delete 1",
             "sales delete 1",
-            "sales update 4 same_on_winner",
             "sales delete 7 still_referred_to",
             "sales insert 22",
         ];
@@ -284,7 +286,7 @@ fn sqlite_lists_what_the_loser_did_and_applies_it_once() {
 
 #[test]
 fn postgres_lists_what_the_loser_did_and_applies_it_once() {
-    lists_and_applies_once(&Split::postgres(DEPOT, LOSER, WINNER));
+    lists_and_applies_once(&Split::postgres(&numbered(DEPOT), LOSER, WINNER));
 }
 
 #[test]
@@ -430,9 +432,10 @@ fn without_a_base_the_list_says_so_and_gets_no_sql() {
 /// U222 to U225.
 #[test]
 fn postgres_sql_neither_applies_twice_nor_fires_a_trigger_nor_pays_for_the_winners_sale() {
+    let seats = numbered(SEATS);
     let split = Split::postgres(
         &format!(
-            "{SEATS} CREATE TABLE late (id int PRIMARY KEY DEFERRABLE);
+            "{seats} CREATE TABLE late (id int PRIMARY KEY DEFERRABLE);
             CREATE TABLE loud (id int PRIMARY KEY);
             CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
             CREATE TRIGGER t AFTER INSERT ON loud FOR EACH ROW EXECUTE FUNCTION f();
@@ -653,12 +656,19 @@ const PLACES: [&str; 3] = [
 /// A sale of the loser's that is in conflict.
 const BOTH: &str = "INSERT INTO sales VALUES ('both', 'r5', 'ely', 6);";
 
+/// A later row that stays as it is shows that the others, which keep their rowids, were never gone.
+const LAST: &str = "INSERT INTO sales VALUES ('last', 'r6', 'ayr', 9);";
+
 fn split_beside(index: &str, more_of_the_loser: &str) -> Split {
+    split_with_more(index, "", more_of_the_loser)
+}
+
+fn split_with_more(index: &str, more_of_the_base: &str, more_of_the_loser: &str) -> Split {
     let tables = "CREATE TABLE sales (id TEXT PRIMARY KEY, receipt UNIQUE, place, mile);
         CREATE TABLE log (id TEXT PRIMARY KEY);";
     let [base, loser, winner] = PLACES;
     Split::sqlite(
-        &format!("{tables} {index} {base}"),
+        &format!("{tables} {index} {base} {more_of_the_base}"),
         &format!("{loser} {more_of_the_loser}"),
         winner,
     )
@@ -748,13 +758,13 @@ fn an_r_tree_follows_the_rows_that_its_triggers_put_there() {
         format!("CREATE VIRTUAL TABLE words USING rtree_i32(number, low, high); {triggers}");
     let held = format!("{BOTH} UPDATE sales SET receipt = 'r9' WHERE id = 'kept';");
     for (more, gone) in [("", ""), (held.as_str(), "gone2\n")] {
-        let split = split_beside(&index, more);
+        let split = split_with_more(&index, LAST, more);
         split.recover();
         assert_eq!(split.list().contains(&"sales update kept index".into()), !more.is_empty());
         let live = split.open("winner");
         live.sql(&split.read("changes.sql"));
         let query = "SELECT id || low FROM words LEFT JOIN sales ON sales.rowid = number ORDER BY low; SELECT rtreecheck('words');";
-        assert_eq!(live.sql(query), format!("{gone}kept3\nold4\nnew5\nwon7\nok"));
+        assert_eq!(live.sql(query), format!("{gone}kept3\nold4\nnew5\nwon7\nlast9\nok"));
     }
 }
 
@@ -788,7 +798,8 @@ fn an_index_that_the_application_fills_is_listed_and_holds_the_sales_back() {
         assert_eq!((case.conflicts, case.gaps.len()), (case.changes, 2), "{module}");
         assert_eq!(split.entries().pop().unwrap()["after"], listed);
 
-        let split = split_beside(&index, "UPDATE sales SET receipt = 'r9' WHERE id = 'kept';");
+        let split =
+            split_with_more(&index, LAST, "UPDATE sales SET receipt = 'r9' WHERE id = 'kept';");
         split.recover();
         let list = split.list();
         assert!(
@@ -1062,11 +1073,11 @@ fn a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid() {
         (pay, resell, &["paid insert card key_maybe_reused"]),
         (resell, pay, &["sales update 20 key_maybe_reused"]),
         (resell, "", &["sales update 20"]),
-        // A later sale shows that the first was never gone, and so do all the sales of the till.
+        // Its many sales show that the till was never gone. A later sale shows nothing, since the application may choose a number.
         (
-            "INSERT INTO lines VALUES (19, 1); INSERT INTO sales VALUES (21, 'ely', 1);",
+            "INSERT INTO lines VALUES (18, 1), (19, 1); INSERT INTO sales VALUES (21, 'ely', 1);",
             "UPDATE sales SET place = 'bath' WHERE id = 19; UPDATE tills SET sold = 1;",
-            &["lines insert 1,19", "sales insert 21"],
+            &["lines insert 1,18", "lines insert 1,19 key_maybe_reused", "sales insert 21"],
         ),
     ];
     for (loser, winner, expected) in histories {
@@ -1408,9 +1419,8 @@ fn assert_mondays_sales_stay(split: &Split, count: &str) {
 const MONDAY: &str =
     "INSERT INTO sales (seat, day) SELECT value, 'mon' FROM generate_series(1, 20) AS value;";
 
-/// Q302, still open.
+/// Q302.
 #[test]
-#[should_panic(expected = "a mirrored sale is gone")]
 fn a_sale_that_the_loser_kept_in_a_materialized_view_stays() {
     let split = Split::postgres(
         &format!("CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}"),
@@ -1420,9 +1430,8 @@ fn a_sale_that_the_loser_kept_in_a_materialized_view_stays() {
     assert_mondays_sales_stay(&split, "20");
 }
 
-/// Q302, still open.
+/// Q302.
 #[test]
-#[should_panic(expected = "a mirrored sale is gone")]
 fn a_sale_that_the_loser_added_to_a_total_like_the_winners_stays() {
     let fold = |id| format!("UPDATE totals SET sales = 1; DELETE FROM sales WHERE id = {id};");
     let split = Split::sqlite(
@@ -1436,9 +1445,8 @@ fn a_sale_that_the_loser_added_to_a_total_like_the_winners_stays() {
     assert_mondays_sales_stay(&split, "19");
 }
 
-/// Q302, still open.
+/// Q302.
 #[test]
-#[should_panic(expected = "a mirrored sale is gone")]
 fn an_exported_sale_is_not_overwritten_after_its_sequence_is_restarted() {
     let split = Split::postgres(
         &format!("CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}"),
@@ -1449,9 +1457,8 @@ fn an_exported_sale_is_not_overwritten_after_its_sequence_is_restarted() {
     assert_mondays_sales_stay(&split, "20");
 }
 
-/// Q302, still open.
+/// Q302.
 #[test]
-#[should_panic(expected = "a mirrored sale is gone")]
 fn an_exported_sale_is_not_overwritten_by_the_next_days_sale_of_its_seat() {
     let split = Split::sqlite(
         &format!("CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, day); {MONDAY}"),
@@ -1462,11 +1469,285 @@ fn an_exported_sale_is_not_overwritten_by_the_next_days_sale_of_its_seat() {
     assert_mondays_sales_stay(&split, "20");
 }
 
-/// Q26, still open: only a key that is one whole number is suspected.
+/// Q26.
+#[test]
+fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name() {
+    for split in [Split::sqlite, Split::postgres] {
+        assert_a_payment_stays_with_its_sale(split, "text", ["'T1'", "'T2'"]);
+    }
+}
+
+/// A key's declaration, and its columns.
+const KEYS: [[&str; 2]; 3] = [
+    ["n INTEGER PRIMARY KEY", "n"],
+    ["n text PRIMARY KEY", "n"],
+    ["n int, PRIMARY KEY (till, n)", "till, n"],
+];
+
+/// A table for each of those keys. `#` in the statements stands for each table's number in turn.
+fn split_with_each_key(split: fn(&str, &str, &str) -> Split, sides: [&str; 2]) -> Split {
+    let base = KEYS.iter().enumerate().map(|(at, [key, columns])| {
+        let kind = if key.contains("text") { "text" } else { "int" };
+        format!(
+            "CREATE TABLE sales{at} (till int, place text, {key});
+            INSERT INTO sales{at} VALUES (1, 'york', '1'), (1, 'hull', '2'), (1, 'ely', '3');
+            CREATE TABLE paid{at} (id text PRIMARY KEY, till int, n {kind}, FOREIGN KEY ({columns}) REFERENCES sales{at});"
+        )
+    });
+    let [loser, winner] =
+        sides.map(|sql| String::from_iter(["0", "1", "2"].map(|at| sql.replace('#', at))));
+    split(&String::from_iter(base), &loser, &winner)
+}
+
+const RESELL: &str =
+    "DELETE FROM sales# WHERE n = '1'; INSERT INTO sales# VALUES (1, 'leeds', '1');";
+
+/// Q26.
+#[test]
+fn a_payment_is_not_booked_on_a_sale_that_took_any_key_of_an_old_one() {
+    let pay = "INSERT INTO paid# VALUES ('for york', 1, '1'), ('for hull', 1, '2');";
+    for split in [Split::sqlite, Split::postgres] {
+        for (sides, changes) in [([pay, RESELL], 6), ([RESELL, pay], 3)] {
+            let split = split_with_each_key(split, sides);
+            let case = split.recover();
+            assert_eq!((case.changes, case.conflicts), (changes, 3), "{:?}", split.list());
+            assert!(!split.list().iter().any(|it| it.contains("for hull key_maybe_reused")));
+        }
+    }
+}
+
+/// Q26.
+#[test]
+fn an_exported_sale_is_not_overwritten_whatever_its_key() {
+    for split in [Split::sqlite, Split::postgres] {
+        let split = split_with_each_key(split, [RESELL, ""]);
+        assert_eq!(split.recover().conflicts, 0);
+        fs::write(split.path("loser/york.csv"), "exported").unwrap();
+        assert_eq!(split.recover().conflicts, 3);
+    }
+}
+
+#[test]
+fn an_update_goes_in_beside_a_log_if_its_row_is_known_to_be_the_same() {
+    let uuid = "'0a1b2c3d-0000-4000-8000-00000000000f'";
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE fresh (id INTEGER PRIMARY KEY AUTOINCREMENT, state); INSERT INTO fresh VALUES (1, 'valid'), (2, 'valid');
+            CREATE TABLE named (id TEXT PRIMARY KEY, state); INSERT INTO named VALUES ('z', 'valid'), ('a', 'valid');
+            CREATE TABLE random (id TEXT PRIMARY KEY, state); INSERT INTO random VALUES ({uuid}, 'valid');
+            CREATE TABLE unset (id INTEGER PRIMARY KEY, state); INSERT INTO unset VALUES (1, NULL);"
+        ),
+        "UPDATE fresh SET state = 'used' WHERE id = 1; UPDATE named SET state = 'used' WHERE id = 'z';
+        UPDATE random SET state = 'used'; UPDATE unset SET state = 'used';",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "used").unwrap();
+    split.assert_applies_exactly(
+        "SELECT * FROM fresh; SELECT * FROM named; SELECT * FROM random; SELECT * FROM unset;",
+    );
+}
+
+/// Q302.
+#[test]
+fn an_exported_sale_is_not_overwritten_by_numbers_that_were_set_back_and_went_further() {
+    let tuesday = MONDAY.replace("mon", "tue").replace("20", "25");
+    for (split, key, back) in [
+        (
+            Split::postgres as fn(&str, &str, &str) -> Split,
+            "serial PRIMARY KEY",
+            "SELECT setval('sales_id_seq', 1, false)",
+        ),
+        (Split::sqlite, "INTEGER PRIMARY KEY AUTOINCREMENT", "DELETE FROM sqlite_sequence"),
+    ] {
+        let split = split(
+            &format!("CREATE TABLE sales (id {key}, seat int, day text); {MONDAY}"),
+            &format!("DELETE FROM sales; {back}; {tuesday}"),
+            "",
+        );
+        fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+        assert_mondays_sales_stay(&split, "20");
+    }
+}
+
+/// The base has crashed, which moves a sequence on by up to 32. The winner has not.
+#[test]
+fn a_sequence_has_gone_back_only_if_it_stands_below_a_key_of_the_base() {
+    for (last, conflicts) in [(20, 0), (5, 1)] {
+        let split = Split::postgres(
+            &format!(
+                "CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}
+                CREATE TABLE paid (id text PRIMARY KEY, sale int REFERENCES sales);"
+            ),
+            "INSERT INTO paid VALUES ('card', 5);",
+            &format!(
+                "UPDATE sales SET day = 'tue' WHERE id = 5; SELECT setval('sales_id_seq', {last});"
+            ),
+        );
+        assert_eq!(split.recover().conflicts, conflicts);
+    }
+}
+
+/// Q302.
+#[test]
+fn only_postgres_own_files_and_an_unchanged_view_let_a_delete_in() {
+    let split = Split::postgres(
+        &format!(
+            "CREATE TABLE sales (id serial PRIMARY KEY, seat int, day text); {MONDAY}
+            CREATE MATERIALIZED VIEW closed AS SELECT * FROM sales;
+            CREATE MATERIALIZED VIEW unused AS SELECT 1 WITH NO DATA;"
+        ),
+        "DELETE FROM sales;",
+        "",
+    );
+    fs::create_dir(split.path("loser/db/log")).unwrap();
+    for (name, conflicts) in
+        [("log/postgresql-Mon.log", 0), ("log/sales.csv", 20), ("pg_dump_sales.csv", 20)]
+    {
+        let file = split.path("loser/db").join(name);
+        fs::write(&file, "written").unwrap();
+        assert_eq!(split.recover().conflicts, conflicts, "{name}");
+        fs::remove_file(file).unwrap();
+    }
+    split.open("loser").sql("REFRESH MATERIALIZED VIEW closed;");
+    assert_eq!(split.recover().conflicts, 20);
+}
+
+/// Q301.
+#[test]
+fn a_counter_goes_in_though_more_than_its_count_has_changed() {
+    let split = Split::sqlite(
+        "CREATE TABLE counters (till TEXT PRIMARY KEY, next, used); CREATE TABLE sales (ticket TEXT PRIMARY KEY);
+        CREATE TABLE receipts (id INTEGER PRIMARY KEY, last, used); INSERT INTO receipts VALUES (1, 70, '09:00');
+        CREATE TABLE printed (till, n, PRIMARY KEY (till, n));
+        INSERT INTO counters VALUES ('east', 1, '09:00'), ('west', 8, '09:00');",
+        "INSERT INTO sales VALUES ('W-008/27'), ('W-009/27'), ('W-010/27'); UPDATE counters SET next = 11, used = '10:00' WHERE till = 'west';
+        INSERT INTO printed VALUES ('west', 200071); UPDATE receipts SET last = 71, used = '10:00';"
+,
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "sold").unwrap();
+    split.assert_applies_exactly("SELECT * FROM counters; SELECT * FROM receipts;");
+}
+
+/// Q302.
+#[test]
+fn the_next_days_sales_do_not_pass_for_counters() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, day); CREATE TABLE closed (day INT PRIMARY KEY);
+        INSERT INTO sales SELECT NULL, value, 1 FROM generate_series(1, 20);",
+        "DELETE FROM sales; INSERT INTO closed VALUES (1); INSERT INTO sales SELECT NULL, value, 2 FROM generate_series(1, 20);",
+        "",
+    );
+    fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+    assert_eq!(split.recover().conflicts, 20);
+}
+
+/// Q301.
+#[test]
+fn a_total_does_not_pass_for_a_counter_while_its_lines_wait() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id TEXT PRIMARY KEY, total); INSERT INTO sales VALUES ('s', 500);
+        CREATE TABLE lines (id TEXT PRIMARY KEY, sale TEXT REFERENCES sales, pence); INSERT INTO lines VALUES ('l1', 's', 500);",
+        "DELETE FROM lines; INSERT INTO lines VALUES ('l2', 's', 550); UPDATE sales SET total = 550;",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "amended").unwrap();
+    assert_eq!(split.recover().conflicts, 3);
+}
+
+/// Q26, still open: these rows are just those of a rise of all prices.
 #[test]
 #[should_panic(expected = "the payment is booked on another sale")]
-fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name() {
-    assert_a_payment_stays_with_its_sale(Split::sqlite, "text", ["'T1'", "'T2'"]);
+fn a_payment_is_not_booked_on_the_winners_next_sale_of_all_the_same_seats() {
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE sales (id INTEGER PRIMARY KEY, seat, day); {MONDAY}
+            CREATE TABLE paid (id TEXT PRIMARY KEY, sale INT REFERENCES sales);"
+        ),
+        "INSERT INTO paid VALUES ('for monday', 7);",
+        &format!("DELETE FROM sales; {}", MONDAY.replace("mon", "tue")),
+    );
+    assert_eq!(split.recover().conflicts, 1, "the payment is booked on another sale");
+}
+
+/// Q26, still open: these rows are just those of a till that has noted the day.
+#[test]
+#[should_panic(expected = "a mirrored sale is gone")]
+fn an_exported_sale_is_not_overwritten_by_one_with_the_same_ten_lines() {
+    let sell = |day| {
+        format!(
+            "INSERT INTO sales VALUES (NULL, '{day}'); INSERT INTO lines SELECT 1, value FROM generate_series(1, 10);"
+        )
+    };
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE sales (id INTEGER PRIMARY KEY, day);
+            CREATE TABLE lines (sale INT REFERENCES sales, seat, PRIMARY KEY (sale, seat)); {}",
+            sell("mon")
+        ),
+        &format!("DELETE FROM lines; DELETE FROM sales; {}", sell("tue")),
+        "",
+    );
+    fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+    assert_mondays_sales_stay(&split, "1");
+}
+
+/// Q310.
+#[test]
+fn an_archived_sale_is_not_doubled_if_only_its_number_ties_the_two() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY AUTOINCREMENT, ticket, pence); CREATE TABLE archive (ref INT PRIMARY KEY, amount);
+        INSERT INTO sales VALUES (1, 70012345, 100), (2, 70012346, 450);",
+        "INSERT INTO archive VALUES (70012345, 100), (1, 100); DELETE FROM sales WHERE id = 1;",
+        "",
+    );
+    fs::write(split.path("loser/till.log"), "archived").unwrap();
+    split.recover();
+    assert_eq!(
+        split.list(),
+        ["archive insert 1", "archive insert 70012345 maybe_moved", "sales delete 1 maybe_moved"]
+    );
+}
+
+/// Q311. The new row is then left behind, so the other void waits too.
+#[test]
+fn an_amended_sale_is_not_doubled_if_the_winner_has_changed_the_old_one() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INTEGER PRIMARY KEY AUTOINCREMENT, ticket, pence);
+        INSERT INTO sales VALUES (1, 'T-1', 100), (2, 'T-2', 450);",
+        "DELETE FROM sales; INSERT INTO sales VALUES (3, 'T-1', 550), (4, 'T-4', 70);",
+        "UPDATE sales SET pence = 90 WHERE id = 1;",
+    );
+    split.recover();
+    let expected = [
+        "sales delete 1 changed_by_both",
+        "sales delete 2 maybe_moved",
+        "sales insert 3 maybe_moved",
+        "sales insert 4",
+    ];
+    assert_eq!(split.list(), expected);
+}
+
+/// Q312. A hash of each of its four million values would take 100 MiB. The peak is this test's own.
+#[test]
+fn the_updates_of_a_whole_table_are_not_kept_in_memory() {
+    let columns = String::from_iter((0..40).map(|it| format!(", c{it} DEFAULT 0")));
+    let split = Split::sqlite(
+        &format!(
+            "CREATE TABLE sales (id INTEGER PRIMARY KEY {columns});
+            INSERT INTO sales (id) SELECT value FROM generate_series(1, 50000);"
+        ),
+        "UPDATE sales SET c1 = 1;",
+        "UPDATE sales SET c1 = 2;",
+    );
+    assert_eq!(split.recover().conflicts, 50_000);
+    assert!(peak_mib() < 80, "{} MiB", peak_mib());
+}
+
+fn peak_mib() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.unwrap().trim().parse::<u64>().unwrap() >> 10
 }
 
 /// Q220.
@@ -1596,10 +1877,7 @@ fn a_purge_that_waits_is_not_kept_in_memory() {
     let split = Split::sqlite(&base, purge, "");
     fs::write(split.path("loser/till.log"), "purged").unwrap();
     assert_eq!(split.recover().conflicts, 50_001);
-    let status = fs::read_to_string("/proc/self/status").unwrap();
-    let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    let peak_mib = peak.unwrap().trim().parse::<u64>().unwrap() >> 10;
-    assert!(peak_mib < 80, "{peak_mib} MiB");
+    assert!(peak_mib() < 80, "{} MiB", peak_mib());
 }
 
 /// Q222 and Q274.
@@ -1892,7 +2170,10 @@ fn a_refund_goes_in_with_the_update_of_its_sale_or_waits_with_it() {
         INSERT INTO sales SELECT value, 'T' || value, 'valid' FROM generate_series(1, 30);
         CREATE TABLE refunds (id TEXT PRIMARY KEY, sale INT REFERENCES sales);
         CREATE TABLE history (n INTEGER PRIMARY KEY AUTOINCREMENT, ticket, state);";
-    for (which, counts) in [("id <= 15", "15|15"), ("id > 15", "0|0")] {
+    let fresh = base.replace("KEY, ticket", "KEY AUTOINCREMENT, ticket");
+    for (base, which, counts) in
+        [(&fresh[..], "id <= 15", "15|15"), (base, "id <= 15", "0|0"), (base, "id > 15", "0|0")]
+    {
         let loser = format!(
             "INSERT INTO refunds SELECT 'R' || id, id FROM sales WHERE {which};
             INSERT INTO history SELECT NULL, ticket, state FROM sales WHERE {which};

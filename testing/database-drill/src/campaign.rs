@@ -33,7 +33,7 @@ pub(crate) struct Plan {
     /// Chooses the scenarios and their faults; the timing is the machine's
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Play only the scenarios with these names. `recover` and `recover-oddities` are played only so
+    /// Play only the scenarios with these names. Those that begin with `recover` are played only so
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
     /// Play only the rounds with these numbers, each with the choices that it has in the whole run

@@ -71,6 +71,20 @@ impl Office {
         Ok(&databases.sales(Database::Postgres, limit)? | &in_sqlite)
     }
 
+    /// In place of `start`. It opens this database and no other, so no other's files change.
+    pub(crate) fn query_alone(&mut self, database: Database, sql: &str) -> Result<()> {
+        match database {
+            Database::Postgres => {
+                let databases = Databases::start(&self.mount.path, &self.dir, PATIENCE)?;
+                self.databases.insert(databases).query(database, sql).map(drop)
+            }
+            Database::Sqlite => {
+                succeed(command!("sqlite3", "-bail", self.mount.path.join("sales.db"), sql))
+                    .map(drop)
+            }
+        }
+    }
+
     /// The clerks begin to sell at once.
     pub(crate) fn staff(&mut self, side: Side, ledger: &SharedLedger) -> Result<()> {
         let databases = self.databases.as_ref().context("the databases are not running")?;

@@ -50,6 +50,7 @@ pub(crate) const ALL: &[Scenario] = &[
 pub(crate) const BY_NAME: &[Scenario] = &[
     scenario("recover", crate::depot::recovery::play),
     scenario("recover-oddities", crate::depot::recovery::play_with_oddities),
+    scenario("recover-voids", crate::depot::recovery::play_with_voids),
 ];
 
 /// Unmount here, mount there. Between the moves come faults that the service must not notice.

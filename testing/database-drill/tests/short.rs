@@ -26,6 +26,11 @@ fn recover_puts_back_only_what_fits_odd_schemas() {
     drill("database-drill-oddities", &["--only=recover-oddities", "--rounds=1"]).ok();
 }
 
+#[test]
+fn recover_applies_the_voids_of_a_loser_that_wrote_nothing_else() {
+    drill("database-drill-voids", &["--only=recover-voids", "--rounds=1"]).ok();
+}
+
 /// Without the hold, two mounts destroy each other's sales, and the drill must notice.
 #[test]
 fn sales_are_found_to_be_lost_on_a_shared_volume() {

@@ -100,6 +100,14 @@ impl Postgres {
                     let database = Some(database.clone());
                     catalogue.sequences.push(Sequence { database, ..serde_json::from_str(&text)? });
                     continue;
+                } else if kind == "view" {
+                    let name = postgres.name(&serde_json::from_str(&text)?);
+                    let query = format!(
+                        "SELECT count(*), coalesce(sum(hashtextextended(ROW(v.*)::text COLLATE \"C\", 0)), 0) FROM {name} v"
+                    );
+                    let digest = postgres.ask(database, &query)?;
+                    catalogue.unlisted.insert(format!("{database:?} {name} {digest:?}"));
+                    continue;
                 } else if kind == "prepared" {
                     let name = printable(&text);
                     let gap =
@@ -318,6 +326,7 @@ impl Engine for Postgres {
                 let Selection { number, columns, .. } = here.get(at).context("no such table")?;
                 sink(
                     *number,
+                    None,
                     &Vec::from_iter(
                         columns.iter().zip(fields).map(|it| value(*it.0, it.1, encoding)),
                     ),

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use twinvol_rig::Side;
+use twinvol_rig::{PATIENCE, Side};
 
-use super::{Depot, list};
+use super::{Depot, holds, list};
 use crate::bookings::{self, Books};
 use crate::databases::{Database, Databases};
 use crate::ledger::Sales;
@@ -73,7 +73,12 @@ fn play_with(depot: &mut Depot, winner: Side, odd: &[(Database, &Oddities)]) -> 
     Side::BOTH.into_iter().try_for_each(|side| depot.await_state(side, "diverged").map(drop))?;
     let sold = &*depot.ledger.lock().volume(loser) - &sold_before;
     let expected = [0, 1].map(|at| {
-        bookings::expect(&base[at], &books[loser.index()][at], &books[winner.index()][at])
+        bookings::expect(
+            DATABASES[at].0,
+            &base[at],
+            &books[loser.index()][at],
+            &books[winner.index()][at],
+        )
     });
 
     let is_early = depot.one_in(2);
@@ -118,6 +123,59 @@ fn play_with(depot: &mut Depot, winner: Side, odd: &[(Database, &Oddities)]) -> 
     }
     // The round's audit now looks for them in the volume itself.
     depot.ledger.lock().volume(winner).extend(sold);
+    depot.sell(winner)
+}
+
+/// The loser keeps books in one database and writes nothing else, so its voids must go in with all the rest.
+pub(crate) fn play_with_voids(depot: &mut Depot, winner: Side) -> Result<()> {
+    let loser = winner.other();
+    depot.open(winner)?;
+    for (at, (database, flags)) in DATABASES.iter().enumerate() {
+        depot.go_idle(winner)?;
+        for (database, _) in DATABASES {
+            depot.databases(winner)?.query(database, bookings::SCHEMA)?;
+        }
+        let mut base = Ledgers::default();
+        depot.keep_books(winner, &mut base)?;
+        depot.close(winner)?;
+        depot.await_level()?;
+        depot.separate()?;
+        depot.open(winner)?;
+
+        let (mut books, mut sql) = (base[at].clone(), String::new());
+        for count in 0.. {
+            if count >= 40 && books.lacks_any_of(&base[at]) {
+                break;
+            }
+            sql += &books.transact(&mut depot.rng);
+        }
+        let client = depot.any_client();
+        depot.await_status(loser, "that the volume is free", |it| !holds(it, winner))?;
+        let mut office = depot.attach(loser, client, PATIENCE)?;
+        office.mount("rw", PATIENCE)?;
+        office.query_alone(*database, &sql)?;
+        office.close(PATIENCE)?;
+        depot.go_idle(winner)?;
+        depot.heal();
+        Side::BOTH
+            .into_iter()
+            .try_for_each(|side| depot.await_state(side, "diverged").map(drop))?;
+        depot.choose(winner)?;
+
+        let (case, found) = depot.recover(loser, flags).context(Promise::ListsExactly)?;
+        let deletes = found.iter().filter(|it| it["change"] == "delete" && it["conflict"] == false);
+        depot.score.reach("deletes that the SQL applied", deletes.count());
+        let contents =
+            depot.apply(winner, *database, &case, &found).context(Promise::AppliesOnce)?;
+        let wanted = books.contents();
+        depot.check(Promise::AppliesOnce, contents == wanted, || {
+            format!("{contents}is not\n{wanted}")
+        });
+        let copy = depot.copies(winner)?.pop().context("there is no copy")?;
+        let id = copy["id"].as_str().unwrap_or_default();
+        require(depot.run(winner, &["settle", id, "--evidence", &case.to_string_lossy()])?)?;
+        require(depot.run(winner, &["release", id, "--yes"])?)?;
+    }
     depot.sell(winner)
 }
 
