@@ -63,13 +63,20 @@ fn assert_makes_no_backup(pair: &Pair, node: &Node, reason: &str) {
     assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
 }
 
+/// `is_in_use`: its client is still there. Otherwise the other node may have taken over.
 #[track_caller]
-fn assert_gives_only_new_files(pair: &Pair, node: &Node, record: &Record) {
+fn assert_gives_only_new_files(pair: &Pair, node: &Node, record: &Record, is_in_use: bool) {
+    if !is_in_use {
+        twinvol_rig::wait_until("its client has left", || node.count("writing_clients") == 0);
+    }
     assert_replaces_no_backup(pair, node, "may have newer writes");
     for export in ["tv_export own.img", "tv_export - | cat >own.img"] {
         let exported = shell(pair, node, &format!("rm -f own.img; {export}"));
         assert_mentions(&exported.stderr, "warning: this node is not mirroring");
-        exported.ok();
+        match is_in_use {
+            true => drop(exported.ok()),
+            false => assert_mentions(&exported.refused(), "the image is written"),
+        }
         record.assert_in_image(&pair.scratch().join("own.img"));
     }
 }
@@ -115,9 +122,9 @@ fn in_a_cut_only_the_holders_backups_go_on_even_if_the_standby_takes_over() {
         let mut rival = standby.client();
         let mut rivals = old.clone();
         rivals.try_write(&mut rival, 5..6).unwrap();
-        assert_gives_only_new_files(&pair, standby, &rivals);
+        assert_gives_only_new_files(&pair, standby, &rivals, true);
         pair.rejoin("diverged");
-        assert_gives_only_new_files(&pair, standby, &rivals);
+        assert_gives_only_new_files(&pair, standby, &rivals, true);
         assert_backs_up(&pair, holder, &record);
 
         // The sales may have moved, and the earlier ones are on both disks.
@@ -138,7 +145,7 @@ fn in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it()
     assert_makes_no_backup(&pair, &pair.b, "may have newer writes");
     record.write(&pair.b, 0..10);
     assert_backs_up(&pair, &pair.b, &record);
-    assert_gives_only_new_files(&pair, &pair.a, &on_a);
+    assert_gives_only_new_files(&pair, &pair.a, &on_a, false);
 }
 
 #[test]
@@ -214,7 +221,7 @@ fn the_writes_that_a_resync_brings_count_as_the_last_before_the_next_cut() {
     record.write(&pair.b, 0..10);
     let on_a = Record::written(&pair.a, 0..1);
     assert_backs_up(&pair, &pair.b, &record);
-    assert_gives_only_new_files(&pair, &pair.a, &on_a);
+    assert_gives_only_new_files(&pair, &pair.a, &on_a, false);
 }
 
 /// With what the pair has, and what only `depot.img` has.

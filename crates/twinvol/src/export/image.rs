@@ -66,11 +66,19 @@ impl Output {
     }
 }
 
+/// This node, if it has sold without the other.
+pub(super) struct Seller {
+    pub(super) node: String,
+    /// It still has a client that writes.
+    pub(super) is_in_use: bool,
+}
+
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
     pub(super) possible_losses: Vec<Loss>,
-    /// This node, if it has sold without the other.
-    pub(super) seller: Option<String>,
+    pub(super) seller: Option<Seller>,
+    /// It is of a node that has stopped selling, and cannot tell whether the other has begun.
+    pub(super) may_be_succeeded: bool,
     /// What had the name before the image's moment. Anything else may be newer.
     earlier: Option<Occupant>,
     snapshot: Option<CopyId>,
@@ -104,6 +112,7 @@ impl<'a> Image<'a> {
             possible_losses,
             earlier,
             seller: None,
+            may_be_succeeded: false,
             snapshot: None,
             output,
             format: Format::Raw,
@@ -178,17 +187,18 @@ impl<'a> Image<'a> {
     /// A node that has sold alone, but has restarted, taken over or lost its client, cannot vouch for its peer,
     /// and so replaces nothing. But no other node can back up those sales, so it gives a new file or a pipe.
     pub(super) fn admit_flaw_of(
-        &self,
+        &mut self,
         node: &str,
         flaw: BackupFlaw,
         words: impl std::fmt::Display,
     ) -> Result<()> {
-        let is_sellers = flaw == BackupFlaw::Apart && self.seller.as_deref() == Some(node);
+        let seller = self.seller.as_ref().filter(|it| flaw == BackupFlaw::Apart && it.node == node);
         let overwrites =
             matches!(&self.output.destination, Destination::Stream(it) if it.overwrites);
-        if !is_sellers || overwrites || self.replaces_file() {
+        let Some(seller) = seller.filter(|_| !overwrites && !self.replaces_file()) else {
             return self.admit_flaw(words);
-        }
+        };
+        self.may_be_succeeded = !seller.is_in_use;
         eprintln!("WARNING: {words}.");
         Ok(())
     }
