@@ -18,7 +18,7 @@ With `shared`, no client is remembered: a used ticket is void afterwards, and a 
 
 An independent tester found three faults in the first form: a ticket that had come back to a `shared` volume passed for new, a layout from the peer's side of a cut lifted the marks, and the fill of a new disk counted as another's write. Each is mended, and has a test in `tickets.rs`.
 
-A process that was away from a `shared` volume still passes for a new one.
+A process that was away from a `shared` volume passed for a new one until [Q340](Q340-a-shared-volume-forgets-its-clients.md).
 
 A member of an md RAID, bcachefs and bcache now make a volume exclusive too (row 27 of the list). A first block that cannot be read still counts as no layout.
 That matters only for a layout that neither the memo, the store's note nor the peer has, as when an earlier build did not know it. To take such a block for a layout would make a volume with two writers exclusive for good.
@@ -29,4 +29,4 @@ That matters only for a layout that neither the memo, the store's note nor the p
 
 `a_ticket_that_went_stale_before_the_volume_was_set_exclusive_is_void`, `a_connected_client_keeps_a_volume_that_is_set_exclusive_only_if_it_wrote_last`, `a_raid_member_or_bcachefs_makes_the_volume_exclusive`.
 
-Expected failures show the rest: `a_program_that_was_away_from_a_shared_volume_is_fenced_once_that_is_set_exclusive` and `an_unreadable_first_block_hides_no_layout`.
+`an_unreadable_first_block_hides_no_layout` is expected to fail.

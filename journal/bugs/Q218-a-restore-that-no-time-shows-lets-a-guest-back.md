@@ -25,6 +25,14 @@ copied data beside a memo that looks original. One of the two must be judged wro
 
 If both disks come from images, or the memo comes from an image or has a clock that is behind beside an empty data disk, nothing shows the restore unless the peer has heard of later writes.
 
-## Test
+Two runs show that no fix is possible for images. In both, a guest with a ticket sells in a cut, and both disks are imaged.
 
-`copied_data_beside_an_image_of_the_memos_disk_lets_no_client_back`.
+1. The server loses power at that moment, and starts again.
+2. The guest sells on, and the server is then started from the images.
+
+The disks are the same to the last inode, the peer has heard nothing, and the guest sends only its ticket, since NBD carries nothing else. The first guest must be let in, as a ticket outlasts a restart. So the second is.
+A server that is restored with its memory looks likewise like one that was paused. To void each ticket at a start in a cut would stop an unstaffed depot at its first power loss, and would not help with that.
+
+## Tests
+
+`copied_data_beside_an_image_of_the_memos_disk_lets_no_client_back`. `a_server_that_is_restored_from_images_in_a_cut_lets_no_client_back` is expected to fail.

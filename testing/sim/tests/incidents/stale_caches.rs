@@ -584,9 +584,8 @@ fn a_program_that_was_away_from_an_auto_volume_is_fenced_once_that_is_set_exclus
     assert_fenced_once_set_exclusive(Access::Auto);
 }
 
-/// Q6's rest. A `shared` volume remembers no client.
+/// Q340.
 #[test]
-#[should_panic(expected = "its stale cache is let in")]
 fn a_program_that_was_away_from_a_shared_volume_is_fenced_once_that_is_set_exclusive() {
     assert_fenced_once_set_exclusive(Access::Shared);
 }
