@@ -28,8 +28,17 @@ Naming the memo's birth in the stamp misses a restore in place. Holding its time
 ## What it cannot do
 
 [N123](N123-a-backup-that-is-written-over-the-files.md)'s limit remains: both files are put back while the clock shows the time of their last save. It now also takes a crash within a second of the first save after the backup, or a disk with no room for a new inode. Only a new inode for every save would part that from a crash.
-A backup of 0.3.0 has no mark, and for it that moment is 12 s wide if the machine is restarted, or its clock set, between the restore and the start. Otherwise the stamp's time is of this boot, and so no power loss has taken it back. For one from 0.2.0, whose stamp has no floor, it is 25 hours.
+A backup of 0.3.0 has no mark, and for it that moment is 12 s wide if the machine is restarted, or its clock set, between the restore and the start. Otherwise the stamp's time is of this boot, and so no power loss has taken it back. For one from 0.2.0, whose stamp has no floor, it is 25 hours. [Q341](Q341-an-earlier-releases-memo-is-put-back.md) closes both wherever the stamp keeps its attributes.
 A file system with neither birth times nor file handles cannot prove a clean stop. ext4 and XFS always have handles.
+
+Two runs show what the rest would cost. A node is backed up, and then:
+
+1. It crashes.
+2. It answers one sale and crashes, and the backup is written over its files, with a clock that hides that.
+
+If the sale has changed only bytes of files that existed, the restore undoes it all. Inodes that are made ahead do not help, since the backup has those too.
+So the sale must wait for a durable change to the file system's own records. That took [1.1 to 3.2 ms in place of 0.12 to 0.29](K30-a-chown-after-a-crash.md#the-options), and a lone sale after a rest would always pay it.
+`a_backup_is_told_although_the_stamp_has_kept_its_inode` is expected to fail. With a clock that has been set back behind the last save, as there, no time shows a restore at all.
 
 ## Tests
 

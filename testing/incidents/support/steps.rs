@@ -220,6 +220,8 @@ pub(crate) fn roll_back_memo(node: &Node, memo: &Path) {
     let last = file.chunks(64 << 10).map(sequence).max().unwrap();
     let (saved, now) = (last >> 10, std::time::UNIX_EPOCH.elapsed().unwrap().as_micros());
     let stamp = node.settings.dir.join("memo-stamp");
+    // A snapshot takes the inode back too, with its attributes.
+    let _it_may_be_gone = std::fs::remove_file(&stamp);
     std::fs::write(&stamp, format!("{saved:020} {now:020} {last:020} {saved:020}\n")).unwrap();
     let date = std::time::UNIX_EPOCH + Duration::from_micros(saved);
     std::fs::File::open(stamp).unwrap().set_modified(date).unwrap();
