@@ -1,6 +1,6 @@
 # Q261: A tool that reads `NAME@now` again, and keeps its first answers, mixes two moments
 
-Status: open
+Status: open; no fix is possible while `NAME@now` exists
 Found by: a review of the limits in the guarantees.
 
 ## How it showed
@@ -11,6 +11,16 @@ It takes a reader that is written to do so. No stock tool is known to, since [U1
 ## Cause
 
 The second connection sends just what a new backup sends, and NBD has nothing that ties it to the first.
+
+## Two runs
+
+In both, a connection reads block 0 and breaks, a sale follows, and a second connection reads all of the volume.
+
+1. The first backup was aborted, and the second is a new one. It must succeed, and have the sale.
+2. One tool made both connections, and keeps its block 0. It must fail, or lack the sale.
+
+The node gets the same bytes at the same times, and may get them from the same process, such as a relay or a backup server. Any answer is wrong for one of them.
+To refuse a number of openings only moves the second connection back in both runs.
 
 ## What was tried
 

@@ -27,9 +27,18 @@ O72's time in proportion to the changes does not hold then. A marked base costs 
 A base that is compressed or elsewhere, or is replaced after the last `--since`, still restores wrongly: `qemu-img` restores the chain, and checks nothing.
 The manual's nightly comparison finds that, but only while the snapshot is kept.
 
+Two runs show that no export can prevent that:
+
+1. Monday's volume is X, and is piped to `mon.img.zst`. Block 0 changes, and gives `tue.qcow2`. Later a pipe puts Y under Monday's name.
+2. Monday's volume is Y. Block 0 changes in the same way, and nothing is replaced.
+
+The base is Y in both, and the increments map the same blocks to the same data. QEMU reads nothing else, and must restore the second chain. In the first run the shell has emptied the base before twinvol starts, so a refusal comes too late.
+Only a base that carries its identity could differ, and a piped base is the raw volume, which `cmp` and `import` rely on.
+
 | Option | Outcome, by reading |
 |---|---|
 | Record the base's hash in each increment | No program at the restore would read it. Where `--since` can hash the base, it can compare it |
+| A format whose parent QEMU checks, as it does VMDK's | The base must be of that format too, so no pipe would give a raw image |
 | Refuse `--since` unless the base is at hand | It stops the manual's recipe, and the name can still be used again the next day |
 | Refuse a snapshot's export to a pipe | The same, and `zstd` or `cp` replace a file as well |
 
