@@ -115,7 +115,7 @@ impl fmt::Display for Address {
     }
 }
 
-fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
+pub(crate) fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
     let ip = |it: InterfaceAddress| {
         // An address with a label, such as eth0:1, is listed under that.
         let interface = it.interface_name.split(':').next()?.to_owned();
