@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::tool;
 
@@ -18,9 +18,20 @@ const UNANSWERED: [&str; 6] = [
     "disconnected from message bus",
 ];
 const ANSWER_LIMIT: Duration = Duration::from_secs(20);
+/// A little more than `systemctl` allows a call. It waits far longer for a systemd that does not even greet it.
+const QUESTION_LIMIT: Duration = Duration::from_secs(30);
 
 pub(crate) fn systemctl(command: &[&str], units: &[String]) -> Result<String> {
     systemctl_unless(command, units, &|| false)
+}
+
+/// For a command that waits for no unit.
+pub(crate) fn ask(command: &[&str], units: &[String]) -> Result<String> {
+    let began = Instant::now();
+    let is_late = || began.elapsed() >= QUESTION_LIMIT;
+    let answer = systemctl_unless(command, units, &is_late);
+    ensure!(answer.is_ok() || !is_late(), "systemd does not answer");
+    answer
 }
 
 pub(crate) fn systemctl_unless(
@@ -50,8 +61,9 @@ pub(crate) fn systemctl_unless(
 }
 
 pub(crate) fn machine_is_shutting_down() -> bool {
-    tool::run("systemctl", ["show", "--value", "--property=SystemState"])
-        .is_ok_and(|it| it == "stopping")
+    let (began, mut command) = (Instant::now(), Command::new("systemctl"));
+    command.args(["show", "--value", "--property=SystemState"]);
+    tool::finish(&mut command, &|| began.elapsed() >= QUESTION_LIMIT).is_ok_and(|it| it == "stopping")
 }
 
 /// Some of one unit's.
@@ -61,7 +73,7 @@ pub(crate) struct Properties(BTreeMap<String, String>);
 impl Properties {
     /// `names` are separated by commas, here and below.
     pub(crate) fn of(units: &[String], names: &str) -> Result<Vec<Properties>> {
-        let shown = systemctl(&["show", "--property=Id", "--property", names], units)?;
+        let shown = ask(&["show", "--property=Id", "--property", names], units)?;
         Ok(Properties::parse(&shown))
     }
 

@@ -1,6 +1,6 @@
 //! Starts and stops the service's units, and guards them from starting in any other way.
 
-use std::cell::{LazyCell, RefCell};
+use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,9 +11,9 @@ use twinvol_host::system::control_groups;
 
 use crate::files::{remove_file, write_file};
 use crate::settings::Settings;
-use crate::systemd::{Properties, systemctl, systemctl_unless};
+use crate::systemd::{self, Properties, systemctl_unless};
 use crate::tool::go_on;
-use crate::work::{Progress, Work};
+use crate::work::Patience;
 use crate::{members, tool, watch};
 
 const CONFIGURATION: &str = "/etc/systemd/system";
@@ -87,11 +87,11 @@ pub(crate) fn start(settings: &Settings, is_called_off: &dyn Fn() -> bool) -> Re
     let started = systemctl_unless(&["start"], &settings.vital_units(), is_called_off);
     started.and_then(|_| watch::check_start(settings)).inspect_err(|_| {
         // Or systemd's own limit on starts would refuse the next try.
-        let _ = systemctl(&["reset-failed"], &settings.plan.units);
+        let _ = systemd::ask(&["reset-failed"], &settings.plan.units);
     })
 }
 
-/// Units that are at work get time to stop, unless they `have_hung`.
+/// Units that are at work get time to stop, unless they or systemd `have_hung`.
 pub(crate) fn stop(settings: &Settings, have_hung: bool) -> Result<()> {
     let Settings { name, plan, .. } = settings;
     remove_file(&permit(name))?;
@@ -101,15 +101,9 @@ pub(crate) fn stop(settings: &Settings, have_hung: bool) -> Result<()> {
         if have_hung {
             return stop_or_kill(&plan.units);
         }
-        let progress = RefCell::new(Progress::new(Instant::now()));
-        // systemd first stops the units that depend on these, so their work counts too.
-        let awaited = LazyCell::new(|| {
-            let mut awaited = settings.clone();
-            go_on(members::with_dependents(&plan.units).map(|it| awaited.plan.units.extend(it)));
-            awaited
-        });
+        let patience = RefCell::new(Patience::new(settings, Instant::now()));
         stop_until(&plan.units, &|| {
-            progress.borrow_mut().is_over(Instant::now(), || Work::of(&awaited, false))
+            patience.borrow_mut().is_over(Instant::now(), members::with_dependents)
         })
     })
 }
@@ -204,8 +198,14 @@ impl Member {
             .unwrap();
         let process = std::process::Command::new("sleep").arg("100").spawn().unwrap();
         fs::create_dir(tree.path().join(&unit)).unwrap();
-        fs::write(tree.path().join(&unit).join("cgroup.procs"), process.id().to_string()).unwrap();
-        Member { unit, process, tree }
+        let member = Member { unit, process, tree };
+        member.adopt(&member.process);
+        member
+    }
+
+    pub(crate) fn adopt(&self, process: &std::process::Child) {
+        let list = self.tree.path().join(&self.unit).join("cgroup.procs");
+        fs::write(list, process.id().to_string()).unwrap();
     }
 
     pub(crate) fn runs(&self) -> bool {

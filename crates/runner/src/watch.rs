@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 use crate::members::Family;
 use crate::settings::Settings;
-use crate::systemd::{Properties, systemctl};
+use crate::systemd::{self, Properties};
 use crate::tool::go_on;
 
 const STATE: &str = "ActiveState,SubState,FreezerState,Type,RemainAfterExit,Job,NRestarts,Result,\
@@ -89,8 +89,8 @@ fn unsteady(id: &str) -> String {
 
 /// Does not wait for them, and cannot fail.
 pub(crate) fn start_optional(units: &[String]) {
-    let _it_has_not_failed = systemctl(&["reset-failed"], units);
-    go_on(systemctl(&["start", "--no-block"], units).map(drop));
+    let _it_has_not_failed = systemd::ask(&["reset-failed"], units);
+    go_on(systemd::ask(&["start", "--no-block"], units).map(drop));
 }
 
 /// Fails if a unit that the service needs has ended already.
@@ -112,7 +112,7 @@ pub(crate) struct Watch {
     /// About one that has not been well for two looks in a row.
     complaint: Option<String>,
     revived_at: Option<Instant>,
-    /// When systemd first did not answer, since it last did.
+    /// When the first question was asked that systemd has not answered, since it last did.
     unanswered_since: Option<Instant>,
 }
 
@@ -126,17 +126,18 @@ struct Remedies {
 impl Watch {
     /// Fails if the service must be restarted. No answer from systemd says nothing about the units.
     pub(crate) fn look(&mut self, settings: &Settings) -> Result<()> {
+        let asked_at = Instant::now();
         let Ok(units) = self.ask(settings).inspect_err(|error| eprintln!("{error:#}")) else {
-            self.unanswered_since.get_or_insert_with(Instant::now);
+            self.unanswered_since.get_or_insert(asked_at);
             return Ok(());
         };
         self.unanswered_since = None;
         let units = Vec::from_iter(units.iter().map(|it| (it, role(it, settings, &self.family))));
         let Remedies { start, kill } = self.note(&units, Instant::now())?;
         start.iter().for_each(|unit| eprintln!("starting {unit} again"));
-        go_on(systemctl(&["start", "--no-block"], &start).map(drop));
+        go_on(systemd::ask(&["start", "--no-block"], &start).map(drop));
         kill.iter().for_each(|unit| eprintln!("killing what the crash of {unit} has left"));
-        go_on(systemctl(&["kill", "--signal=KILL"], &kill).map(drop));
+        go_on(systemd::ask(&["kill", "--signal=KILL"], &kill).map(drop));
         Ok(())
     }
 
@@ -166,7 +167,8 @@ impl Watch {
     }
 
     fn ask(&mut self, settings: &Settings) -> Result<Vec<Properties>> {
-        if self.family_at.is_none_or(|at| at.elapsed() >= FAMILY_INTERVAL) {
+        let is_old = self.family_at.is_none_or(|at| at.elapsed() >= FAMILY_INTERVAL);
+        if is_old && self.unanswered_since.is_none() {
             // The vital units can be judged without it.
             go_on(
                 settings

@@ -4,6 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
+use twinvol_service::runner::UNWATCHED_LIMIT;
+
 use crate::settings::Settings;
 use crate::{mount, units};
 
@@ -28,7 +31,14 @@ pub(crate) struct Work {
 }
 
 /// Judges a stop.
-pub(crate) struct Progress {
+pub(crate) struct Patience {
+    /// Its units include their dependents, once systemd has named those. It stops them first.
+    awaited: Settings,
+    has_systemd_answered: bool,
+    progress: Progress,
+}
+
+struct Progress {
     began: Instant,
     worked_at: Instant,
     looked_at: Instant,
@@ -86,13 +96,38 @@ impl Work {
     }
 }
 
+impl Patience {
+    pub(crate) fn new(settings: &Settings, now: Instant) -> Patience {
+        let awaited = settings.clone();
+        Patience { awaited, has_systemd_answered: false, progress: Progress::new(now) }
+    }
+
+    /// Whether the units have had their time. Beside a systemd that hangs they work on, since nothing stops them.
+    pub(crate) fn is_over(
+        &mut self,
+        now: Instant,
+        with_dependents: impl FnOnce(&[String]) -> Result<Vec<String>>,
+    ) -> bool {
+        if !self.has_systemd_answered && now >= self.progress.began + UNWATCHED_LIMIT {
+            return true;
+        }
+        self.progress.is_over(now, || {
+            if !self.has_systemd_answered
+                && let Ok(all) = with_dependents(&self.awaited.plan.units)
+            {
+                (self.awaited.plan.units, self.has_systemd_answered) = (all, true);
+            }
+            Work::of(&self.awaited, false)
+        })
+    }
+}
+
 impl Progress {
-    pub(crate) fn new(now: Instant) -> Progress {
+    fn new(now: Instant) -> Progress {
         Progress { began: now, worked_at: now, looked_at: now, last: None }
     }
 
-    /// Whether the units have had their time.
-    pub(crate) fn is_over(&mut self, now: Instant, look: impl FnOnce() -> Work) -> bool {
+    fn is_over(&mut self, now: Instant, look: impl FnOnce() -> Work) -> bool {
         if now >= self.looked_at + LOOK_INTERVAL && now < self.worked_at + STILL_STOP {
             let work = look();
             let has_worked = |last: Work| {
@@ -136,6 +171,7 @@ mod tests {
 
     use super::*;
     use crate::tool;
+    use crate::units::Member;
 
     #[test]
     fn a_process_that_computes_is_at_work_and_one_that_sleeps_is_not() {
@@ -186,6 +222,51 @@ mod tests {
         mount::abandon(&point).unwrap();
         assert!(is_still, "the check's own writes pass for work");
         assert_eq!(seems_to_work, [true, false]);
+    }
+
+    /// The second at which a stop of `till` is over, if by the 80th. `busy` computes all the while.
+    fn stop_is_over_at(
+        till: &Member,
+        busy: &Member,
+        with_dependents: impl Fn(&[String]) -> Result<Vec<String>>,
+    ) -> Option<u64> {
+        let (began, mut settings) = (Instant::now(), Settings::example("depot", &[&till.unit]));
+        settings.plan.no_mount = true;
+        let mut patience = Patience::new(&settings, began);
+        let mut spinner = Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
+        busy.adopt(&spinner);
+        let (process, mut ticks) = (PathBuf::from(format!("/proc/{}", spinner.id())), 0);
+        let over = (20..=80).step_by(20).find(|&second| {
+            let mut work = Work::default();
+            while work.ticks <= ticks + 2 * TICKS_PER_LOOK {
+                thread::sleep(Duration::from_millis(20));
+                work = Work::default();
+                work.add(&process);
+            }
+            let is_over = patience.is_over(began + Duration::from_secs(second), &with_dependents);
+            work = Work::default();
+            work.add(&process);
+            ticks = work.ticks;
+            is_over
+        });
+        spinner.kill().unwrap();
+        spinner.wait().unwrap();
+        over
+    }
+
+    /// Q253.
+    #[test]
+    fn a_stop_waits_for_a_busy_unit_that_depends_on_a_member() {
+        let (till, report) = (Member::start(), Member::start());
+        let both = |units: &[String]| Ok([units, std::slice::from_ref(&report.unit)].concat());
+        assert_eq!(stop_is_over_at(&till, &report, both), None);
+    }
+
+    /// Q255.
+    #[test]
+    fn a_stop_waits_only_a_minute_for_a_systemd_that_hangs_although_the_till_works_on() {
+        let till = Member::start();
+        assert_eq!(stop_is_over_at(&till, &till, |_| anyhow::bail!("no answer")), Some(60));
     }
 
     /// Q76.

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use twinvol_service::runner::{FailedCheck, LAST_USER_LIMIT, Stage, Task};
+use twinvol_service::runner::{FailedCheck, LAST_USER_LIMIT, Stage, Task, UNWATCHED_LIMIT};
 
 use crate::address::Address;
 use crate::attachment::Attachment;
@@ -330,7 +330,8 @@ impl Worker {
         // The till sells meanwhile.
         go_on(units::stop_or_kill(&plan.optional));
         let began = Instant::now();
-        let stopped = units::stop(settings, false);
+        let is_unwatched = self.board().unwatched >= UNWATCHED_LIMIT;
+        let stopped = units::stop(settings, is_unwatched);
         eprintln!("the units took {:.2} s to stop", began.elapsed().as_secs_f64());
         let released = stopped
             .and_then(|()| settings.address().map_or(Ok(()), |address| address.let_go()))
@@ -432,7 +433,9 @@ impl Worker {
         mounted?;
         let settings = &self.take_up_settings(&running, watches);
         watches.units.look(settings)?;
-        go_on(watches.optional.look_at_optional(&settings.plan.optional));
+        if watches.units.unanswered().is_none() {
+            go_on(watches.optional.look_at_optional(&settings.plan.optional));
+        }
         let failed_check = settings.check.as_ref().and_then(|command| {
             watches.check.get_or_insert_with(|| Check::start(command.clone())).look(settings)
         });

@@ -7,12 +7,11 @@ use twinvol_mirror::Asker;
 
 use super::state::Service;
 use crate::note::{Goal, Note, Request};
-use crate::runner::{Probe, SELLERS_PROBE_INTERVAL, Stage};
+use crate::runner::{Probe, SELLERS_PROBE_INTERVAL, Stage, UNWATCHED_LIMIT};
 
 /// It stands where the request of an operator says how that was identified.
 pub(super) const LOST_NETWORK: &str = "the seller has lost the clients' network";
 pub(super) const LOST_SYSTEMD: &str = "the seller cannot ask systemd about its units";
-const UNWATCHED_LIMIT: Duration = Duration::from_secs(60);
 /// So many of a standby's questions in a row may go unanswered by chance.
 const MISSED_CHECKS: u32 = 3;
 
