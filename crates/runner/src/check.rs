@@ -26,7 +26,8 @@ pub(crate) struct Check {
     trier: Option<Trier>,
     /// What the runner had written before the first try.
     own_bytes: u64,
-    stillness: Option<Stillness>,
+    /// The second leaves out whether they compute.
+    stillness: [Option<Stillness>; 2],
 }
 
 /// It ends its command when it is dropped, since that may have a file open on the volume.
@@ -75,7 +76,7 @@ impl Check {
     pub(crate) fn start(command: String) -> Check {
         let (tries, own_bytes) = (Arc::<Mutex<Tries>>::default(), work::own_written_bytes());
         let trier = Some(Trier::start(command.clone(), tries.clone()));
-        Check { command, tries, trier, own_bytes, stillness: None }
+        Check { command, tries, trier, own_bytes, stillness: [None, None] }
     }
 
     /// Ends its command, until the next look.
@@ -87,18 +88,18 @@ impl Check {
         self.trier.get_or_insert_with(|| Trier::start(self.command.clone(), self.tries.clone()));
         let Tries { has_passed, open_since, complaint } =
             self.tries.lock().expect("nothing panics with it").clone();
-        let earlier = self.stillness.take();
+        let [idle, fruitless] = std::mem::take(&mut self.stillness);
         let began = open_since.filter(|it| it.elapsed() >= USUAL)?;
-        self.stillness = Stillness::after(
-            earlier,
-            began,
-            Work::of(settings, work::own_written_bytes() > self.own_bytes).idle_bytes(),
-            Instant::now(),
-        );
+        let work = Work::of(settings, work::own_written_bytes() > self.own_bytes);
+        self.stillness = [(idle, work.idle_bytes()), (fruitless, work.settled_bytes())]
+            .map(|(earlier, bytes)| Stillness::after(earlier, began, bytes, Instant::now()));
+        let length = |it: &Stillness| it.looked_at - it.since;
+        let [idle, fruitless] = self.stillness.each_ref().map(|it| it.as_ref().map(length).unwrap_or_default());
         Some(FailedCheck {
             has_passed,
             lasted: began.elapsed(),
-            idle: self.stillness.as_ref().map_or(Duration::ZERO, |it| it.looked_at - it.since),
+            idle,
+            fruitless,
             complaint: complaint.unwrap_or("it does not end".into()),
         })
     }
@@ -135,8 +136,10 @@ impl Stillness {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
     use std::fs;
     use std::path::Path;
+    use std::process::Command;
 
     use super::*;
 
@@ -161,6 +164,21 @@ mod tests {
         assert_eq!(since(0, None, 22), None);
         assert_eq!(since(0, Some(7), 40), Some(at(40)));
         assert_eq!(since(21, Some(7), 24), Some(at(24)));
+    }
+
+    /// K39.
+    #[test]
+    fn a_unit_that_spins_is_not_idle_and_bears_no_fruit() {
+        let till = crate::units::Member::start();
+        let mut spinner = Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
+        till.adopt(&spinner);
+        let mut settings = Settings::example("depot", &[&till.unit]);
+        settings.plan.no_mount = true;
+        let check = RefCell::new(Check::start("false".into()));
+        let spins = |it: FailedCheck| it.idle.is_zero() && !it.fruitless.is_zero();
+        until(|| check.borrow_mut().look(&settings).is_some_and(spins));
+        spinner.kill().unwrap();
+        spinner.wait().unwrap();
     }
 
     #[test]

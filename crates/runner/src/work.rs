@@ -77,7 +77,12 @@ impl Work {
 
     /// `None` if a thread runs, or waits for a core or a disk.
     pub(crate) fn idle_bytes(self) -> Option<u64> {
-        (!self.runs && !self.awaits_disk).then_some(self.bytes)
+        self.settled_bytes().filter(|_| !self.runs)
+    }
+
+    /// `None` if a thread waits for a disk.
+    pub(crate) fn settled_bytes(self) -> Option<u64> {
+        (!self.awaits_disk).then_some(self.bytes)
     }
 
     fn add(&mut self, process: &Path) {

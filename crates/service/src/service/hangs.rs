@@ -2,8 +2,8 @@
 //! volume themselves and do not have it.
 //!
 //! Either raises the alarm. A failed check restarts the service only if it has passed in this run, so the
-//! start is over and the command is right, and if the units do no work, so they are not just busy. Time in
-//! which the volume may have kept them waiting never counts.
+//! start is over and the command is right, and if the units do no work, so they are not just busy. Units
+//! that only compute get far longer. Time in which the volume may have kept them waiting never counts.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const CHECK_ALARM: Duration = Duration::from_secs(30);
 const UNOPENED_ALARM: Duration = Duration::from_secs(4);
 /// It leaves room for two tries of the check.
 const HUNG: Duration = Duration::from_secs(60);
+/// Units that compute for this long, and move no byte, spin.
+const SPINNING: Duration = Duration::from_secs(600);
 /// This is enough once an operator wants them stopped anyway.
 const SEEMS_HUNG: Duration = Duration::from_secs(20);
 /// Units without a mount wait this long for a disk or the link, which is about as long as a file system lasts.
@@ -70,9 +72,10 @@ impl Service {
 
     /// Its symptom, if it has lasted so long.
     fn hang(&self, time: Duration) -> Option<String> {
+        let lasts = |span: Duration, time| span >= time && self.now >= self.excused_at + time;
+        let is_still = |it: &FailedCheck| lasts(it.idle, time) || lasts(it.fruitless, SPINNING);
         let is_hung = self.now >= self.opened_at + time
-            || (self.now >= self.excused_at + time
-                && self.failed_check().is_some_and(|it| it.has_passed && it.idle >= time));
+            || self.failed_check().is_some_and(|it| it.has_passed && is_still(it));
         self.unanswered().filter(|_| is_hung && self.stage() == Stage::Running)
     }
 

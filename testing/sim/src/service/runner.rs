@@ -39,6 +39,8 @@ pub struct Ailments {
     pub systemd_is_mute: bool,
     /// It runs, and neither works nor stops until it is killed.
     pub unit_hangs: bool,
+    /// While it hangs, it computes.
+    pub unit_spins: bool,
     pub mount_is_busy: bool,
     /// Its card on the tills' network has no link.
     pub has_no_network: bool,
@@ -221,7 +223,8 @@ impl Runner {
         self.report.failed_check = (is_checked && fails).then(|| FailedCheck {
             has_passed: self.passed_at.is_some(),
             lasted: now - self.passed_at.unwrap_or(self.started_at),
-            idle: now - self.worked_at,
+            idle: if ailments.unit_spins { Duration::ZERO } else { now - self.worked_at },
+            fruitless: now - self.worked_at,
             complaint: "no answer".into(),
         });
     }
