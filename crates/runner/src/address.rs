@@ -5,11 +5,12 @@
 //!
 //! Each question is sent from no address, as is usual for a probe, and also from the machine's own, since
 //! a switch that inspects ARP may drop the first kind. A router with local proxy ARP answers the second
-//! kind for any address, so such an answer counts only from a card that has been heard to run the service.
+//! kind for any address, so such an answer counts only from a card that has been heard to run the service,
+//! or if the address then answers a ping too.
 
 use std::fmt;
 use std::io::Read;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::str::FromStr;
 use std::thread::{self, JoinHandle};
@@ -25,7 +26,7 @@ use neli::rtnl::{Ifaddrmsg, IfaddrmsgBuilder, RtattrBuilder};
 use neli::utils::Groups;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Protocol, Socket, Type};
 use twinvol_service::runner::{Probe, SELLERS_PROBE_INTERVAL};
 
 use crate::arp::{self, ARP, Card, Frame, Message, Standing};
@@ -36,6 +37,9 @@ const QUESTIONS: u32 = 3;
 const ANSWER_TIME: Duration = Duration::from_millis(60);
 const SILENCE_HOLDS: Duration = Duration::from_secs(1);
 const LONGEST_FRAME: usize = 64;
+/// ICMP's type, code, checksum, identifier and number.
+const ECHO_REQUEST: [u8; 8] = [8, 0, 0xf7, 0xfe, 0, 0, 0, 1];
+const ECHO_REPLY: [u8; 8] = [0, 0, 0xff, 0xfe, 0, 0, 0, 1];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -193,8 +197,22 @@ impl Address {
         let may_be_a_proxys =
             frame.is_reply && !frame.target.is_unspecified() && frame.target != self.ip;
         frame.sender == self.ip
-            && (!may_be_a_proxys || peers_card::get() == Some(frame.card))
             && is_foreign(frame.card)
+            && (!may_be_a_proxys || peers_card::get() == Some(frame.card) || self.answers_ping())
+    }
+
+    /// A router only passes that on. This machine would answer its own, and may take the address meanwhile.
+    fn answers_ping(self) -> bool {
+        let ping = || {
+            let mut socket = Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::ICMPV4))?;
+            socket.connect(&SocketAddrV4::new(self.ip, 0).into())?;
+            socket.set_read_timeout(Some(ANSWER_TIME))?;
+            socket.send(&ECHO_REQUEST)?;
+            let mut bytes = [0; LONGEST_FRAME];
+            let length = socket.read(&mut bytes)?;
+            std::io::Result::Ok(bytes[..length].ends_with(&ECHO_REPLY))
+        };
+        !self.is_ours() && ping().unwrap_or(false) && !self.is_ours()
     }
 
     fn ask(self, socket: &Socket, card: Card, message: Option<Message>) -> Result<()> {
@@ -297,11 +315,13 @@ mod tests {
     }
 
     /// Puts this thread on a network of its own, and the seller's thread at the other end of its cable.
-    /// Both drop ARP frames from 0.0.0.0. The seller lasts until the returned sender is dropped.
+    /// The seller drops pings, and ARP frames from 0.0.0.0. It lasts until the returned sender is dropped.
     fn beside_a_seller(seller: fn()) -> mpsc::Sender<()> {
         const FILTER: &str = "nft 'add table arp switch; \
             add chain arp switch frames { type filter hook input priority 0; }; \
-            add rule arp switch frames arp saddr ip 0.0.0.0 drop'";
+            add rule arp switch frames arp saddr ip 0.0.0.0 drop; \
+            add table ip firewall; add chain ip firewall pings { type filter hook input priority 0; }; \
+            add rule ip firewall pings icmp type echo-request drop'";
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         let standby = rustix::thread::gettid().as_raw_nonzero();
         let ((ready, is_ready), (stays, leaves)) = (mpsc::channel(), mpsc::channel());
@@ -346,6 +366,14 @@ mod tests {
         assert_eq!("192.0.2.11/24".parse::<Address>().unwrap().probe(), Probe::Silent);
     }
 
+    /// U70. Its runner sends nothing.
+    #[test]
+    fn a_seller_that_was_never_heard_is_found_by_a_ping_where_frames_from_no_address_are_dropped() {
+        let _seller = beside_a_seller(|| shell("nft flush ruleset ip"));
+        assert!(comes_true(|| ADDRESS.probe() == Probe::Answers));
+        assert_eq!(peers_card::get(), None);
+    }
+
     /// The seller's runner has fallen silent by the time that this one restarts.
     #[test]
     fn a_runner_that_restarts_still_hears_the_seller_where_frames_from_no_address_are_dropped() {
@@ -379,7 +407,7 @@ mod tests {
     fn a_router_that_answers_for_every_address_does_not_keep_the_service_from_one() {
         let _router = beside_a_seller(|| {
             shell(
-                "cd /proc/sys/net/ipv4; echo 0 >neigh/eth0/proxy_delay
+                "nft flush ruleset ip; cd /proc/sys/net/ipv4; echo 0 >neigh/eth0/proxy_delay
                  echo 1 >conf/eth0/forwarding; echo 1 >conf/eth0/proxy_arp_pvlan",
             );
         });
