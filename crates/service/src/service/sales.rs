@@ -53,6 +53,11 @@ impl Merit {
         })
     }
 
+    /// From a rival's ARP questions.
+    pub(super) fn heard(seniority: Duration) -> Merit {
+        Merit(u64::try_from(seniority.as_millis()).unwrap_or(u64::MAX))
+    }
+
     pub(crate) fn has_sold(self) -> bool {
         self.0 >= Merit::OVERHEARD
     }
@@ -157,7 +162,8 @@ impl Service {
         }
         if tally.wrote_at.is_some_and(|at| now < at + LONGEST_SALE) {
             // Each takes a write that counts, so a database that turns tills away as it recovers has none.
-            let unpaired = writes.saturating_sub(self.record.overheard + tally.overheard_sales.count);
+            let unpaired =
+                writes.saturating_sub(self.record.overheard + tally.overheard_sales.count);
             tally.overheard_sales.count += overheard.min(unpaired);
         }
         if let Some(writes) = tally.unanswered {
