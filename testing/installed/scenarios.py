@@ -412,6 +412,33 @@ def dead_system_disk(depot, seller, standby):
 
 
 @scenario
+def hung_systemd(depot, seller, standby):
+    """Q255: a debugger holds systemd, which so neither answers nor refuses. The till sells on meanwhile."""
+    seize, interrupt = "syscall(101, 0x4206, 1, 0, 0)", "syscall(101, 0x4207, 1, 0, 0)"
+    began = time.monotonic()
+    seller.run(f"setsid perl -e '{seize} and die $!; {interrupt}; sleep 1 until -e q(/run/let-go)' </dev/null &>/dev/null &")
+    until("the standby says so", lambda: "NOT_SERVING" in depot.alarms(standby))
+    until("it has moved", lambda: depot.service(standby) == "serving", 120)
+    depot.await_sales()
+    print(f"  it moved after {time.monotonic() - began:.0f} s; no sale for {depot.till.longest_gap(began):.2f} s")
+    seller.run("touch /run/let-go; systemctl show -P Version; sleep 2; rm /run/let-go")
+
+
+@scenario
+def slow_dependent(depot, seller, standby):
+    """Q253: systemd first stops a unit that needs the database. That is busy for over a minute, and nothing is killed."""
+    depot.till.close()
+    stop = "sh -c 'for i in $$(seq 75); do dd if=/dev/zero of=/var/tmp/report count=1 conv=fsync status=none; sleep 1; done'"
+    unit = f"[Unit]\nRequires={DATABASE}.service\nAfter={DATABASE}.service\n[Service]\nExecStart=sleep 9999\nExecStop={stop}\nTimeoutStopSec=1h"
+    write_units(depot, {"report.service": unit})
+    kills = f"journalctl -u {RUNNER} | grep -c 'killing what is left' || true"
+    earlier = seller.run(kills)
+    seller.run(f"systemctl start report; twinvol service move depot {standby.name}")
+    assert seller.run(kills) == earlier and depot.service(standby) == "serving"
+    reopen_till(depot)
+
+
+@scenario
 def virtual_machine(depot, seller, standby):
     """QEMU, as the manual starts it, boots counter.s from a second volume. No answered count is ever given again."""
     address, image = "192.0.2.11", seller.work / "counter"
@@ -1137,6 +1164,48 @@ def replugged_seller(depot, seller, standby):
     seller.tell_hypervisor("set_link tills on")
     stop = until("the standby has made way", lambda: depot.audited(standby, "stop")[stops:])
     print(f"  {stop[0]['reason']}")
+    reunite(depot, seller)
+
+
+@scenario
+def tills_over_udp(depot, seller, standby):
+    """Q70: the daemon sees none of the seller's sales. The standby writes far more, for no till."""
+    program = rf"""use IO::Socket; $s = IO::Socket::INET->new(LocalAddr => "{ADDRESS}:7000", Proto => "udp") or die;
+        open F, ">>/srv/depot/receipts"; syswrite(F, $_), F->sync, $s->send($_) while defined $s->recv($_, 99)"""
+    depot.on_both(lambda it: it.run(f"echo {shlex.quote(program)} >/run/receipts.pl"))
+    write_units(depot, {"receipts.service": "[Service]\nExecStart=perl /run/receipts.pl"})
+    with also_starting(depot, seller, "receipts"), socket.socket(type=socket.SOCK_DGRAM) as till:
+        stops = len(depot.audited(standby, "stop"))
+        depot.till.close()
+        cut("fibre")
+        until("it is alone", lambda: depot.status(seller).get("state") == "separated")
+        till.settimeout(60)
+        for _ in range(20):
+            till.sendto(b"sale\n", (ADDRESS, 7000))
+            till.recv(99)
+            time.sleep(0.2)
+        cut("tills")
+        until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
+        standby.run("dd if=/dev/zero of=/srv/depot/housekeeping bs=4k count=1000 oflag=dsync")
+        cut("tills", False)
+        stop = until("the standby has made way", lambda: depot.audited(standby, "stop")[stops:])
+        print(f"  {stop[0]['reason']}")
+        reunite(depot, seller)
+        assert seller.run("wc -l </srv/depot/receipts; truncate -s 0 /srv/depot/receipts") == "20"
+
+
+@scenario
+def seller_that_was_down(depot, seller, standby):
+    """Q70: it has the cut's sales, and boots beside a standby that has taken over, and has sold nothing."""
+    cut("fibre")
+    until("it is alone", lambda: depot.status(seller).get("state") == "separated")
+    until("it has counted a sale", lambda: seller.attempt("""grep -q '"sales":' /var/lib/twinvol/depot/service""").returncode == 0)
+    depot.till.close()
+    seller.pull_plug()
+    until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
+    cut("fibre", False)
+    seller.power_on()
+    seller.await_boot()
     reunite(depot, seller)
 
 
