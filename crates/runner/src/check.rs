@@ -94,7 +94,8 @@ impl Check {
         self.stillness = [(idle, work.idle_bytes()), (fruitless, work.settled_bytes())]
             .map(|(earlier, bytes)| Stillness::after(earlier, began, bytes, Instant::now()));
         let length = |it: &Stillness| it.looked_at - it.since;
-        let [idle, fruitless] = self.stillness.each_ref().map(|it| it.as_ref().map(length).unwrap_or_default());
+        let [idle, fruitless] =
+            self.stillness.each_ref().map(|it| it.as_ref().map(length).unwrap_or_default());
         Some(FailedCheck {
             has_passed,
             lasted: began.elapsed(),

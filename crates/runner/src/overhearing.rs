@@ -174,7 +174,8 @@ impl Packet {
         let end = |ip, port| Some(SocketAddrV4::new(Ipv4Addr::from(long(ip)?), short(port)?));
         let (source, destination) = (end(12, at)?, end(16, at + 2)?);
         let (near, far) = if is_outgoing { (source, destination) } else { (destination, source) };
-        let data_bytes = usize::from(short(2)?).saturating_sub(at + header_bytes).try_into().ok()?;
+        let data_bytes =
+            usize::from(short(2)?).saturating_sub(at + header_bytes).try_into().ok()?;
         let ends = Ends { protocol, near, far };
         Some(Packet { ends, is_outgoing, data_bytes, flags, sequence, acknowledged })
     }

@@ -63,7 +63,8 @@ pub(crate) fn systemctl_unless(
 pub(crate) fn machine_is_shutting_down() -> bool {
     let (began, mut command) = (Instant::now(), Command::new("systemctl"));
     command.args(["show", "--value", "--property=SystemState"]);
-    tool::finish(&mut command, &|| began.elapsed() >= QUESTION_LIMIT).is_ok_and(|it| it == "stopping")
+    tool::finish(&mut command, &|| began.elapsed() >= QUESTION_LIMIT)
+        .is_ok_and(|it| it == "stopping")
 }
 
 /// Some of one unit's.

@@ -1,8 +1,6 @@
 //! What two linked nodes make of the clients' network. The standby asks for the seller's address all
 //! along, so both know before a cut whether it can hear the seller, and which of them has a cable.
 
-use std::time::Duration;
-
 use twinvol_mirror::Asker;
 
 use super::state::Service;
