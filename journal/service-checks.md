@@ -29,7 +29,7 @@ A restart of a database that was only busy costs more than a late one, so every 
 | **And only if no thread is seen running or waiting for a disk, and the processes move no bytes** | Chosen. It is looked at every 2 s, and only while the check fails |
 
 The runner reports how long the check has failed, and how long the units have been still. `crates/service` decides, and starts the 60 s anew after any time in which
-the daemon or its disk was away. The price is that a unit that spins, or logs each failed try, is never restarted.
+the daemon or its disk was away. The price is that a unit that logs each failed try is never restarted. One that only computes gets ten minutes, as in a stop.
 An ordinary stop would wait for PostgreSQL's hour, so the order is a new one, `Abort`, which kills after 10 s.
 At first an operator who answered the alarm with a `move` got the ordinary stop, which kept the abort from coming. A move of still units is now an abort too.
 
@@ -61,7 +61,7 @@ It still shares the volume's space and the machine, so limit it, as with `Memory
 |---|---|
 | Has not passed for 30 s | `NOT_SERVING` on both nodes |
 | Still fails, and the units have done no work for 60 s | They get 10 s to stop, and are killed. That is a failure, so the service is restarted, and moves after three. A `move` or `stop` after the alarm kills them likewise, if they have been still for 20 s |
-| Fails while they compute, read, write, or wait for a core or the volume | Only the alarm. So a unit that spins is not restarted |
+| Fails while they compute, read, write, or wait for a core or the volume | Only the alarm, unless they do nothing but compute for ten minutes |
 | Has not passed since the start | Only the alarm. So neither a long recovery nor a wrong command stops anything |
 
 Work counts for the members and for any other program with a file open on the volume, but not for optional units.

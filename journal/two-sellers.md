@@ -87,12 +87,36 @@ All of it is one number of 32 bits, so the ARP frames and old runners are unchan
 
 On emulated guests, a seller that had made a little over 300 sales alone counted 271. Its rival had 15 writes and no sale.
 
-What is left:
+## Tills that the daemon cannot see
 
-- A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks from another machine makes a standby look like a very slow seller.
-- Tills that the kernel does not show are not counted: local ones, UDP, a bridged guest's, or those behind a proxy that is no member. With such tills, one false sale on the other node outweighs them.
+`sock_diag` shows nothing of UDP, a bridged guest, a container's forwarded port, or a proxy that is no member. There the writes still decided, and housekeeping won.
+
+| Option | |
+|---|---|
+| Without a sale on either side, keep the seller from before the cut | Wrong for a frozen seller, whose successor has the sales |
+| Read the TCP table of each member's network namespace | Covers containers only |
+| Count a guest's packets at its tap | A guest sends some all the time |
+| Count overheard answers like the daemon's | The runner cannot tell whose they are. An unrelated guest on the standby would outweigh real sales |
+| **Count them in a rank of their own, between a member's sales and none** | Chosen |
+
+While the pair is not level, the runner reads the headers that pass the machine's real cards. A filter in the kernel leaves out the machine's own addresses, and so the link, SSH and monitoring.
+An answer is data that leaves after data has come on the same flow. Over TCP it counts once it is acknowledged, and not on a connection that this side was seen to open. It must come within 5 s of a lone write, and each takes a write that counts.
+
+## A node that was down
+
+It used to forget its sales as soon as it met a seller. Now it keeps them until that has sold too, and a seller without a sale makes way once the other can start.
+A node that has failed three times does not displace a seller, since nobody might sell then.
+
+The first version left nobody selling if the link was cut just then. The node with the sales heard the address of the stopping seller, and took itself for the standby; and neither of two diverged standbys starts.
+So a diverged node with sales stands by only for an address whose seller says that it has sold.
+
+## What is left
+
+- A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks a member from another machine makes a standby look like a very slow seller, and outweighs all overheard sales.
+- A till on the server itself cannot be told from a local job: both are a process that asks the database to write. Only the application knows. If both nodes went on in that doubt, no two sellers would ever settle.
+- Nor are these overheard: IPv6, a guest with a card of its own, what goes to the machine's own address, and all beside the runner of 0.3.0.
 - A sale counts about 0.2 s after its answer. A node can still stop within that time of its first one, or lose the count with its daemon.
-- A node that is down when the two meet stands by, whatever it has sold.
+- A node that is down tells its count only over the link. If the other has sold by then, that one goes on, whatever the counts are.
 
 ## Without the link
 

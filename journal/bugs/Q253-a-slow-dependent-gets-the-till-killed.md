@@ -17,7 +17,7 @@ The work of dependent units counts too. A stop is done once no process of the me
 
 ## Test
 
-Only the tester's script, which takes a real systemd. The repository has no test of it.
+`a_stop_waits_for_a_busy_unit_that_depends`; installed, `slow_dependent`.
 
 ## Cost
 

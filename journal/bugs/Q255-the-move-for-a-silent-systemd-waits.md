@@ -15,10 +15,13 @@ The failed `systemctl stop` passed for an obstacle, though nothing was left, and
 
 A stop is done once no process of the members is left.
 
+A systemd that hangs, and does not refuse, still put the move off for minutes. Each question waited as long as `systemctl` liked, and the till worked on through its stop, which so got ten minutes.
+A question now has 30 s, and the silence counts from when it was asked. A stop kills the units once systemd has not answered for 60 s.
+
 ## Test
 
-`a_stop_leaves_no_process_of_its_units`.
+`a_stop_leaves_no_process_of_its_units`, `a_stop_waits_only_a_minute_for_a_systemd`; installed, `hung_systemd`.
 
 ## Cost
 
-None. A systemd that hangs, and does not refuse, still puts the move off for minutes. The till sells on meanwhile.
+The database is killed, and recovers on the other node. A systemd that hangs only after it has answered in a stop still gets that stop's limits.
