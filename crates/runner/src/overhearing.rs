@@ -27,7 +27,7 @@ const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
 const ACK: u8 = 0x10;
 /// The longest header of IP, and the fixed part of TCP's.
-const HEADER_BYTES: usize = 80;
+const HEADER_BYTES: u16 = 80;
 /// A lower port of UDP is a server's, such as that of NTP.
 const FIRST_CLIENTS_PORT: u16 = 1024;
 
@@ -99,7 +99,7 @@ impl Ear {
             self.filtered_at = now;
         }
         self.flows.forget_old(now);
-        let (mut bytes, mut answers) = ([0; HEADER_BYTES], 0);
+        let (mut bytes, mut answers) = ([0; HEADER_BYTES as usize], 0);
         for _ in 0..MOST_PACKETS {
             let Ok((length, from)) = recvfrom::<LinkAddr>(self.socket.as_raw_fd(), &mut bytes)
             else {
@@ -135,14 +135,14 @@ fn filter(address: Option<Address>) -> Vec<SockFilter> {
 
     let mut program = vec![load(PROTOCOL), test(IPV4, 1, 0), keep(0), load(INTERFACE)];
     // A match jumps over the other cards' tests, and over the refusal.
-    let jumps = (1..=cards.len() as u8).rev();
+    let jumps = (1..=u8::try_from(cards.len()).expect("they are few")).rev();
     program.extend(cards.iter().zip(jumps).map(|(&card, jump)| test(card, jump, 0)));
     program.push(keep(0));
     for place in [SOURCE, DESTINATION] {
         program.push(load(place));
         program.extend(own.iter().flat_map(|ip| [test(ip.to_bits(), 0, 1), keep(0)]));
     }
-    program.push(keep(HEADER_BYTES as u32));
+    program.push(keep(HEADER_BYTES.into()));
     program
 }
 
