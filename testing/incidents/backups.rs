@@ -438,6 +438,28 @@ fn no_chain_goes_on_over_changes_with_zeros_for_an_unreadable_block() {
     }
 }
 
+/// Q342. A raw image cannot say that it has gaps. The other node can read the block.
+#[test]
+fn no_chain_goes_on_over_a_raw_base_with_zeros_for_an_unreadable_block() {
+    let pair = small().start();
+    let record = Record::written(&pair.a, 0..2000);
+    ["mon", "tue", "wed"].into_iter().for_each(|day| _ = pair.a.run("snapshot", &[day]).ok());
+    pair.b.wait_until("it has each snapshot", twinvol_rig::PATIENCE, |status| {
+        status["snapshots"].as_array().unwrap().iter().filter(|it| it["complete"] == true).count()
+            == 3
+    });
+    pair.b.stop();
+    rot(&pair.a, &record, 700);
+    let on = |node, script: &str| shell(&pair, node, script);
+    on(&pair.a, "tv_export --snapshot mon mon.img --zero-unreadable").ok();
+    let night = "tv_export --snapshot tue --since mon tue.qcow2";
+    assert_mentions(&on(&pair.a, night).refused(), "may have zeros in their place");
+    let warned = on(&pair.a, &format!("{night} --zero-unreadable 2>&1")).ok();
+    assert_mentions(&warned, "may have zeros in their place");
+    let refusal = on(&pair.b, "tv_export --snapshot wed --since tue wed.qcow2").refused();
+    assert_mentions(&refusal, "take a full backup");
+}
+
 #[test]
 fn no_image_goes_to_a_terminal_or_where_messages_would_spoil_it_or_into_a_nodes_file() {
     let pair = small().start();

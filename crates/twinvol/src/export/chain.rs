@@ -14,7 +14,7 @@ use twinvol_store::BLOCK_BYTES;
 
 use super::mark::{self, ChainState};
 use super::qcow2::{Format, Header, Label, MAX_BACKING_NAME_BYTES};
-use super::restored::{Layer, Likeness, ReadSnapshot, Restored};
+use super::restored::{Comparison, Layer, Likeness, ReadSnapshot, Restored};
 use crate::args;
 
 /// A longer one has a loop.
@@ -120,7 +120,7 @@ pub(super) fn label(
     );
     let older = beside(&args.file, &backing);
     let format = format_of(&older, since)?;
-    check_is_of(&older, follow(&args.file, older.clone(), format, since)?, since, read)?;
+    check_is_of(args, &older, follow(&args.file, older.clone(), format, since)?, since, read)?;
     let snapshot = snapshot.map(SnapshotReport::copy_id).transpose()?;
     Ok(Label { format, backing, snapshot, since: Some((since.copy_id()?, since.size_bytes)) })
 }
@@ -273,6 +273,7 @@ fn follow(
 /// A header goes on naming its snapshot whatever QEMU folds into that file or from under it. So a chain
 /// that is not as `export` has left it is compared with the snapshot, once.
 fn check_is_of(
+    args: &args::Export,
     older: &Path,
     Chain { files, lacks_base, is_labelled, is_as_exported }: Chain,
     since: &SnapshotReport,
@@ -292,11 +293,10 @@ fn check_is_of(
         File::open(path).and_then(|it| Layer::new(it, *format)).with_context(|| cannot_read(path))
     };
     let layers = files.iter().map(layer).collect::<Result<_>>()?;
-    let is_right = match (Restored { layers, lacks_base }).compare(since, read)? {
-        Likeness::Equal => {
-            let _or_else_it_is_compared_again = state.set_compared(older, since.copy_id()?);
-            true
-        }
+    let Comparison { likeness, has_unreadable } =
+        Restored { layers, lacks_base }.compare(since, read)?;
+    let is_right = match likeness {
+        Likeness::Equal => true,
         Likeness::EqualSoFar => is_labelled,
         Likeness::Different => false,
     };
@@ -311,5 +311,19 @@ fn check_is_of(
             ""
         }
     );
+    if has_unreadable {
+        let doubt = format!(
+            "some blocks of {} cannot be read here, and {} may have zeros in their place",
+            since.name,
+            older.display()
+        );
+        ensure!(
+            args.zero_unreadable || args.salvage,
+            "{doubt}; export on the other node, or pass --zero-unreadable to go on over it"
+        );
+        eprintln!("WARNING: {doubt}.");
+    } else if likeness == Likeness::Equal {
+        let _or_else_it_is_compared_again = state.set_compared(older, since.copy_id()?);
+    }
     Ok(())
 }

@@ -30,6 +30,13 @@ pub(super) enum Likeness {
     Different,
 }
 
+pub(super) struct Comparison {
+    /// Of the blocks that the snapshot gave.
+    pub(super) likeness: Likeness,
+    /// Some could not be read, and the chain may have anything in their place.
+    pub(super) has_unreadable: bool,
+}
+
 pub(super) struct Layer {
     file: File,
     /// If it is a qcow2 image.
@@ -72,19 +79,20 @@ impl Restored {
         mut self,
         snapshot: &SnapshotReport,
         read: ReadSnapshot,
-    ) -> Result<Likeness> {
+    ) -> Result<Comparison> {
         if self.layers.first().is_some_and(|it| it.size_bytes != snapshot.size_bytes) {
-            return Ok(Likeness::Different);
+            return Ok(Comparison { likeness: Likeness::Different, has_unreadable: false });
         }
-        let (mut likeness, mut compared) = (Likeness::Equal, 0);
+        let (mut likeness, mut compared, mut has_unreadable) = (Likeness::Equal, 0, false);
         read(snapshot.copy_id()?, &mut |offset, data| {
             let end = offset + data.map_or(BLOCK_BYTES, <[u8]>::len) as u64;
             self.compare_range(compared..offset, None, &mut likeness)?;
             compared = end;
+            has_unreadable |= data.is_none();
             data.map_or(Ok(()), |_| self.compare_range(offset..end, data, &mut likeness))
         })?;
         self.compare_range(compared..snapshot.size_bytes, None, &mut likeness)?;
-        Ok(likeness)
+        Ok(Comparison { likeness, has_unreadable })
     }
 
     pub(super) fn is_blank(&mut self) -> io::Result<bool> {
