@@ -50,6 +50,12 @@ impl Standstill {
         patience.map_or(periods.late(), |it| periods.late_beside(it))
     }
 
+    /// Only a lease shows how much patience is left, so without one the least counts.
+    pub(crate) fn limit_without_lease(&self, periods: Periods) -> Duration {
+        let told = self.peers_patience.unwrap_or(Duration::MAX);
+        periods.late_beside(told.min(Periods::SHORT_FOR_LINK))
+    }
+
     /// The same for a disk or a memo, if a session has ended in its stall.
     pub(crate) fn limit_for_disk(&self, periods: Periods) -> Duration {
         let patience = self.peers_patience.unwrap_or(Periods::ASSUMED_FOR_PEER);

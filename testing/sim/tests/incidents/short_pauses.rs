@@ -1,7 +1,8 @@
 //! A node stands still for less than its own link timeout, and its peer goes on all the same.
 
 use twinvol_mirror::{Config, Notice, Problem, RequestError, RequestId, State};
-use twinvol_sim::{Layout, Pair, Setup, Side, WriteId};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{exclusive, filled_pair, has_problem, millis, until_notice};
 
@@ -89,6 +90,54 @@ fn a_write_gives_way_if_its_node_was_paused_between_the_verdict_and_the_feed() {
         pair.pause(side.peer(), false);
         gives_way(&mut pair, older, newer);
     }
+}
+
+fn with_a_as_the_only_writer() -> Pair {
+    let (mut setup, usual) = (shared(1), Config::default());
+    (setup.config.patience, setup.config.peer_patience) = (usual.patience, usual.peer_patience);
+    let mut pair = Pair::level_with(setup);
+    pair.write(A, 0);
+    pair.run_for(millis(6000));
+    pair
+}
+
+#[track_caller]
+fn is_overtaken_in_a_short_pause(mut pair: Pair) {
+    pair.pause(B, true);
+    let (older, began) = (pair.begin_write(B, 1), pair.now());
+    let newer = pair.write(A, 1);
+    pair.run_for(millis(50));
+    assert!(pair.now() < began + millis(300), "the pause was to be short");
+    pair.pause(B, false);
+    pair.limit_resync(None);
+    gives_way(&mut pair, older, newer);
+}
+
+/// Q360. Earlier stalls have used up its peer's patience, and it has no lease that would show that.
+#[test]
+fn a_write_gives_way_after_a_short_pause_in_a_resync() {
+    let mut pair = with_a_as_the_only_writer();
+    pair.split_writing(A, &Vec::from_iter(2..32), &[]);
+    pair.limit_resync(Some(8 << 10));
+    pair.heal_until(State::Resyncing);
+    for _ in 0..4 {
+        pair.pause(B, true);
+        let sale = pair.begin_write(A, 0);
+        pair.run_for(millis(240));
+        pair.pause(B, false);
+        pair.wait_for(sale).unwrap();
+        pair.run_for(millis(50));
+    }
+    is_overtaken_in_a_short_pause(pair);
+}
+
+/// Q360.
+#[test]
+fn a_write_gives_way_after_a_short_pause_in_a_meeting() {
+    let mut pair = with_a_as_the_only_writer();
+    pair.split_writing(A, &[2], &[]);
+    pair.heal_until_dialled();
+    is_overtaken_in_a_short_pause(pair);
 }
 
 fn is_overtaken_in_a_pause_and_read_after(delay: fn(&mut Pair, Side)) {

@@ -207,3 +207,20 @@ fn a_node_looks_for_its_peer_if_that_ones_link_timeout_was_lowered_during_its_pa
     }
     assert_eq!(depot.reply, None, "it has answered without looking for its peer");
 }
+
+/// Q361. The pause is shorter than its own timeout, and longer than the search.
+#[test]
+fn a_pause_just_after_the_start_does_not_use_up_the_search() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2);
+    depot.restart(B, with_link_timeout(10.0));
+    depot.turn(B, depot.now, &mut |_, _| None);
+    depot.now += millis(3000);
+    let request = Request::Read { export: Export::Volume, offset: 0, length: 1 };
+    depot.nodes[B]
+        .handle(depot.now, Event::Request { id: 2, client: 1, sent_after: depot.now, request });
+    for _ in 0..100 {
+        depot.now += millis(5);
+        depot.turn(B, depot.now, &mut |_, _| None);
+    }
+    assert_eq!(depot.reply, None, "it has answered without looking for its peer");
+}
