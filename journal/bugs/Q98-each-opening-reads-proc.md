@@ -13,8 +13,11 @@ The look for ended processes had one key for each connection, and read `/proc` f
 
 ## Fix
 
-The keys are a set, so each process is read once. A thousand processes with one connection each still cost a thousand reads. **Cost:** none.
+The keys are a set. A process is read once when it is first watched, and again only if its pidfd says that it has ended, which one `poll` tells of all. **Cost:** none.
+
+A turn's reads and sends are bounded by [the pools](../client-bounds.md), and the queue for those is no longer walked whole for each waiter.
+A turn still looks at each active connection, and an opening at each connection, so that part is bounded only by their limit of 1,024.
 
 ## Test
 
-None in `make test`, since the fault is a time. The type of `Departures::look` rules duplicates out.
+`a_look_reads_nothing_about_processes_that_still_run` counts the calls to `read`.

@@ -1,7 +1,7 @@
 //! What somebody without a key can do to a node, and what the node's own user can do to root.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, chown, lchown, symlink};
 use std::path::Path;
@@ -46,6 +46,21 @@ fn callers_from_many_addresses_do_not_displace_a_slow_one() {
     assert_mentions(&http_get(&pair.a, "/metrics"), "twinvol_");
     let asked = slow.write_all(b"GET /metrics HTTP/1.0\r\n\r\n");
     asked.and_then(|()| slow.read_exact(&mut [0])).expect("the crowd has displaced it");
+}
+
+/// K54. A guest has 5 s for its handshake, so one that is sent away later shows nothing.
+#[test]
+fn callers_from_many_addresses_do_not_displace_an_operator_who_has_called_before() {
+    let fleet = Fleet::new();
+    let _pair = fleet.enlist("york", depot());
+    assert_eq!(fleet.json(&["status"]).0, 0);
+    let (address, began) = (fleet.address("york"), std::time::Instant::now());
+    let mut operator = TcpStream::connect(&address).unwrap();
+    let mut crowd = Vec::from_iter((100..200).map(|host| dial_from(host, &address)));
+    assert_eq!(crowd[1].read(&mut [0]).unwrap(), 0, "the older strangers are displaced");
+    operator.set_nonblocking(true).unwrap();
+    let has_stayed = operator.read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    assert!(has_stayed || began.elapsed().as_secs() >= 5, "the crowd has displaced it");
 }
 
 /// K55.

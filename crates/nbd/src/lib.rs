@@ -26,6 +26,7 @@ mod context;
 mod error;
 mod export;
 mod handshake;
+mod long_reads;
 mod output;
 mod reply;
 mod request;

@@ -20,6 +20,9 @@ pub struct Output {
     /// None is empty.
     pieces: VecDeque<Bytes>,
     bytes_in_pieces: usize,
+    /// Since there were no pieces: the longest read's data, and how much has been sent.
+    longest_data_bytes: usize,
+    sent_bytes: usize,
     /// Follows all of `pieces`.
     tail: BytesMut,
     /// The next reply's magic number, if some bytes of it have gone ahead, and how many.
@@ -35,6 +38,12 @@ fn opening(magic: u32) -> [u8; 5] {
 impl Output {
     pub fn is_empty(&self) -> bool {
         self.remaining() == 0
+    }
+
+    /// The memory that it keeps, at most. A read's data is freed only once all of it has been sent.
+    pub fn held_bytes(&self) -> usize {
+        let kept = if self.pieces.is_empty() { 0 } else { self.longest_data_bytes };
+        self.remaining() + self.sent_bytes.min(kept)
     }
 
     /// Takes the next piece, for a caller whose writes must own their buffers.
@@ -81,9 +90,13 @@ impl Output {
         out
     }
 
-    pub(crate) fn push_payload(&mut self, payload: Bytes) {
+    pub(crate) fn push_data(&mut self, data: Vec<Bytes>, bytes: usize) {
+        if self.pieces.is_empty() {
+            (self.longest_data_bytes, self.sent_bytes) = (0, 0);
+        }
+        self.longest_data_bytes = self.longest_data_bytes.max(bytes);
         self.seal_tail();
-        self.push_piece(payload);
+        data.into_iter().for_each(|piece| self.push_piece(piece));
     }
 
     fn seal_tail(&mut self) {
@@ -122,6 +135,7 @@ impl Buf for Output {
     }
 
     fn advance(&mut self, mut bytes: usize) {
+        self.sent_bytes += bytes;
         while let Some(piece) = self.pieces.front_mut() {
             let taken = bytes.min(piece.len());
             self.bytes_in_pieces -= taken;

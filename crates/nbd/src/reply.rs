@@ -1,13 +1,13 @@
 //! Replies to requests.
 //!
 //! Once structured replies are agreed, reads and block status use them, even to fail. So does
-//! an error that has a message, and a reply that was begun early. All else keeps the shorter simple reply. A read is always one chunk,
-//! which is all that DF asks for.
+//! an error that has a message, and a reply that was begun early. All else keeps the shorter simple reply. A read is one chunk,
+//! unless it is made in pieces, which DF forbids.
 
 use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::handshake::Session;
-use crate::request::Header;
+use crate::request::{Header, Piece};
 use crate::wire::{self, chunk, command, command_flag, magic};
 use crate::{Errno, Extent, Output};
 
@@ -67,9 +67,21 @@ pub(crate) fn read(output: &mut Output, session: &Session, request: &Header, dat
     } else {
         simple(output, request, 0);
     }
-    for piece in data {
-        output.push_payload(piece);
-    }
+    output.push_data(data, length);
+}
+
+pub(crate) fn piece(
+    output: &mut Output,
+    request: &Header,
+    piece: Piece,
+    is_last: bool,
+    data: Vec<Bytes>,
+) {
+    let length = data.iter().map(Bytes::len).sum::<usize>();
+    assert_eq!(length, piece.length as usize, "a read returns exactly what was asked for");
+    let flags = if is_last { chunk::FLAG_DONE } else { 0 };
+    start_chunk(output, request, flags, chunk::OFFSET_DATA, 8 + length).put_u64(piece.offset);
+    output.push_data(data, length);
 }
 
 pub(crate) fn block_status(

@@ -57,10 +57,18 @@ pub enum Command {
 /// The right to answer one request, once, on the connection that it came from.
 #[derive(Debug)]
 #[must_use = "the client waits for a reply"]
-pub struct ReplyTo(pub(crate) Header);
+pub struct ReplyTo(pub(crate) Header, pub(crate) Option<Piece>);
+
+/// Of a read: see [`Connection::read_in_pieces`](crate::Connection::read_in_pieces).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Piece {
+    pub(crate) read: u64,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+}
 
 impl ReplyTo {
-    /// Where the request begins.
+    /// Where the client's request begins, of which this may answer a piece.
     pub fn offset(&self) -> u64 {
         self.0.offset
     }
@@ -147,7 +155,7 @@ impl Header {
             command::BLOCK_STATUS => Command::BlockStatus { offset, length },
             other => unreachable!("command {other} passed the check"),
         };
-        Request { reply_to: ReplyTo(self), command }
+        Request { reply_to: ReplyTo(self, None), command }
     }
 }
 

@@ -152,6 +152,35 @@ fn a_client_that_reads_wakes_the_node_only_if_its_socket_was_full() {
     }
 }
 
+/// Q90.
+#[test]
+fn a_reader_makes_progress_however_slowly_it_takes_its_replies() {
+    let (mut scene, mut socket) = Scene::new();
+    let mut read = request(0, &[]);
+    read[24..].copy_from_slice(&(1_u32 << 20).to_be_bytes());
+    socket.write_all(&read).unwrap();
+    scene.look();
+    let Scene { client, node, quota, .. } = &mut scene;
+    let mut parsed = None;
+    client
+        .receive(Duration::ZERO, Turn::Full, node, quota, &mut [0; 64], |it| parsed = Some(it))
+        .unwrap();
+    client.submitted = Load::NONE;
+    client.nbd.reply_read(parsed.unwrap().request.reply_to, vec![vec![7; 1 << 20].into()]);
+    // Then the socket takes only a few KiB at a time.
+    client.stream.socket().set_send_buffer_size(1).unwrap();
+    for (second, takes) in (1..).zip([true, true, false, true]) {
+        let now = Duration::from_secs(second);
+        if takes && second > 1 {
+            assert!(socket.read(&mut vec![0; 1 << 20]).unwrap() > 0);
+        }
+        scene.look();
+        scene.client.send(now, &mut scene.quota).unwrap();
+        scene.client.tidy(now, &mut scene.quota);
+        assert_eq!(scene.client.progressed == now, takes, "at {now:?}");
+    }
+}
+
 #[test]
 fn a_client_whose_input_ends_has_gone_unless_it_asked_to_disconnect() {
     let decoy = request(DISC, &[]);
@@ -175,7 +204,7 @@ fn a_client_whose_input_ends_has_gone_unless_it_asked_to_disconnect() {
             scene.turn();
             assert_eq!(scene.has_gone(), has_gone, "{writes} {asks} {ending:?}");
             if !has_gone {
-                scene.quota.exchange(std::mem::take(&mut scene.client.submitted), Load::NONE);
+                scene.client.submitted = Load::NONE;
                 assert_eq!((read + scene.turn().len(), scene.has_gone()), (writes, false));
             }
         }

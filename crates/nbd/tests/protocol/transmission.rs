@@ -41,6 +41,46 @@ fn pipelined_requests_are_answered_in_any_order_and_after_a_disconnect() {
 }
 
 #[test]
+fn a_long_read_comes_in_aligned_pieces_and_the_last_answer_ends_its_reply() {
+    let data = |done, offset: u64, text: &str| {
+        chunk(1, done, 1, &[&offset.to_be_bytes(), text.as_bytes()].concat())
+    };
+    for fails in [false, true] {
+        let mut client = Client::structured(&[]);
+        client.server.read_in_pieces(Some(4));
+        client.send(READ, 0, 1, 3, 7);
+        let [first, second, third] = [(); 3].map(|()| client.request());
+        let read = |offset, length| Command::Read { offset, length };
+        assert_eq!(
+            [first.command, second.command, third.command],
+            [read(3, 1), read(4, 4), read(8, 2)]
+        );
+
+        client.server.reply_read(third.reply_to, vec!["fg".into()]);
+        match fails {
+            true => client.server.reply_error(first.reply_to, Errno::Io),
+            false => client.server.reply_read(first.reply_to, vec!["a".into()]),
+        }
+        client.server.reply_read(second.reply_to, vec!["bcde".into()]);
+        let rest = match fails {
+            true => chunk(1, true, 0x8001, &[0, 0, 0, 5, 0, 0]),
+            false => [data(false, 3, "a"), data(true, 4, "bcde")].concat(),
+        };
+        assert_eq!(client.received(), [data(false, 8, "fg"), rest].concat());
+        assert_eq!((client.server.unanswered(), client.needs()), (0, 28));
+    }
+}
+
+#[test]
+fn a_read_stays_whole_for_a_client_that_takes_no_chunks() {
+    for (mut client, flags) in [(Client::simple(""), 0), (Client::structured(&[]), 4)] {
+        client.server.read_in_pieces(Some(4));
+        client.send(READ, flags, 1, 3, 7);
+        assert_eq!(client.request().command, Command::Read { offset: 3, length: 7 });
+    }
+}
+
+#[test]
 fn payloads_are_not_copied_and_headers_share_a_piece() {
     let mut client = Client::simple("");
     client.send(WRITE, 0, 1, 0, 4096);

@@ -19,6 +19,7 @@ const MAX_GUESTS: usize = 64;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// Far fewer than there are places, so that a guest has several turns before it is the oldest.
 const ARRIVALS_PER_TURN: usize = 8;
+const MAX_PROVEN: usize = 32;
 const MAX_REST: Duration = Duration::from_millis(10);
 /// The pause after running out of descriptors or memory.
 const RETRY: Duration = Duration::from_millis(100);
@@ -38,6 +39,8 @@ pub struct Lobby {
     roster: Roster,
     /// Oldest first.
     guests: Vec<Guest>,
+    /// The addresses from which an operator's key has been proved, the latest last.
+    proven: Vec<IpAddr>,
     opened: Instant,
     complaints: Throttle,
 }
@@ -46,7 +49,7 @@ impl Lobby {
     pub fn new(listener: Socket, roster: Roster) -> io::Result<Lobby> {
         listener.set_nonblocking(true)?;
         let (opened, complaints) = (Instant::now(), Throttle::default());
-        Ok(Lobby { listener, roster, guests: Vec::new(), opened, complaints })
+        Ok(Lobby { listener, roster, guests: Vec::new(), proven: Vec::new(), opened, complaints })
     }
 
     /// Hands over each guest that has proved an operator's key, until the listener has been shut down.
@@ -56,7 +59,10 @@ impl Lobby {
             let now = Instant::now();
             for (mut guest, ready) in std::mem::take(&mut self.guests).into_iter().zip(ready) {
                 match if ready { self.advance(&mut guest) } else { Ok(None) } {
-                    Ok(Some(key)) => admit(guest, key),
+                    Ok(Some(key)) => {
+                        self.note_proven(guest.from);
+                        admit(guest, key);
+                    }
                     Ok(None) if now < guest.expires => self.guests.push(guest),
                     Ok(None) | Err(_) => {}
                 }
@@ -100,10 +106,26 @@ impl Lobby {
                 Err(_) => return std::thread::sleep(RETRY),
             }
             if self.guests.len() > MAX_GUESTS {
-                let addresses: Vec<_> = self.guests.iter().map(|guest| guest.from).collect();
-                self.guests.remove(first_to_leave(&addresses));
+                self.guests.remove(self.next_to_leave());
             }
         }
+    }
+
+    fn note_proven(&mut self, address: IpAddr) {
+        self.proven.retain(|&it| it != address);
+        self.proven.push(address);
+        self.proven.drain(..self.proven.len().saturating_sub(MAX_PROVEN));
+    }
+
+    /// Strangers at many addresses would each have less company than an operator, and be younger. So guests
+    /// from proven addresses keep their places, unless they have over half of them.
+    fn next_to_leave(&self) -> usize {
+        let all = self.guests.iter().map(|guest| guest.from).enumerate();
+        let (proven, others): (Vec<_>, Vec<_>) =
+            all.partition(|(_, from)| self.proven.contains(from));
+        let larger = if proven.len() > others.len() { proven } else { others };
+        let (places, addresses): (Vec<_>, Vec<_>) = larger.into_iter().unzip();
+        places[first_to_leave(&addresses)]
     }
 
     fn accept(&self, now: Instant) -> io::Result<Guest> {
