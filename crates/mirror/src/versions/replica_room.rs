@@ -4,13 +4,15 @@
 //! yet, and no count of what they hold would show that it helps. The fetch begins, and they go as it needs their room.
 //!
 //! Nobody knows how large a replica will be: the peer sells on, and hashes may have to be compared. But it is never
-//! larger than the volume. A snapshot cannot be taken again, so it goes only if even that would fit.
+//! larger than the volume. A snapshot cannot be taken again, so it goes only if even that would fit. Nor does it go for a
+//! snapshot of the peer's that would not fit then.
 
 use std::time::Duration;
 
 use twinvol_store::{BlockSet, Room, Set, VersionId};
 
 use super::bases::Base;
+use super::fetching::Fillable;
 use super::room::{MayGo, WORTH_ANOTHER_LOOK};
 use super::state::Versions;
 
@@ -56,10 +58,28 @@ impl Versions {
         true
     }
 
-    /// Room for some of the peer's blocks.
-    pub(crate) fn room_to_fetch(&mut self, blocks: usize, beside_reserve: bool) -> Room {
+    /// Room for some of the peer's blocks. `to`: where a resync puts them.
+    pub(crate) fn room_to_fetch(
+        &mut self,
+        to: Option<Fillable>,
+        blocks: usize,
+        beside_reserve: bool,
+    ) -> Room {
         let fits = !beside_reserve || self.would_fit(blocks as u64, true);
         if !fits && self.is_room_coming() {
+            return Room::Later;
+        }
+        if fits && let room @ (Room::Yes | Room::Later) = self.log.store_mut().room(blocks) {
+            return room;
+        }
+        // The last one's room must have come back first, or they would all go. A store that says "no" has seen to that.
+        let may_drop = fits || !self.contents().is_freeing();
+        let to = to.map(Fillable::version);
+        if let Some(snapshot) = to.filter(|&to| self.snapshot_versions().any(|it| it == to)) {
+            let fits_then = self.fits_in_place_of_older(snapshot, beside_reserve);
+            if !(may_drop && fits_then && self.drop_frozen(MayGo::All)) {
+                self.give_up_for_room(snapshot);
+            }
             return Room::Later;
         }
         let Some(replica) = self.replica() else {
@@ -69,9 +89,6 @@ impl Versions {
                 Room::No
             };
         };
-        if fits && let room @ (Room::Yes | Room::Later) = self.log.store_mut().room(blocks) {
-            return room;
-        }
         let size = self.size_of(replica, blocks as u64 + self.missing_in_replica(), beside_reserve);
         // Both sides write on while they are diverged, so a replica that fitted beside its base may cease to.
         if let Some(bases) = self.bases_in_way_of(replica, size).filter(|it| !it.is_empty()) {
@@ -79,10 +96,8 @@ impl Versions {
             return Room::Later;
         }
         let anyway = fits.then_some(MayGo::AllButSnapshots);
-        // The last one's room must have come back first, or they would all go. A store that says "no" has seen to that.
         let may_go = self.what_may_go_for(Some(replica), size).or(anyway);
-        let may_go = may_go.filter(|_| fits || !self.contents().is_freeing());
-        if may_go.is_some_and(|it| self.drop_frozen(it)) {
+        if may_drop && may_go.is_some_and(|it| self.drop_frozen(it)) {
             return Room::Later;
         }
         self.fits(blocks as u64, beside_reserve);
@@ -137,6 +152,15 @@ impl Versions {
         let [needed, _] = self.needed_for(size.blocks, size.beside_reserve);
         let at_most = self.most_bytes_with(others).saturating_add(needed);
         self.space.capacity_bytes.is_none_or(|it| it >= at_most)
+    }
+
+    /// A snapshot that is being fetched.
+    fn fits_in_place_of_older(&self, snapshot: VersionId, beside_reserve: bool) -> bool {
+        let apart = self.contents().most_apart_from_volume(snapshot);
+        let blocks = apart + self.set(Set::Missing(snapshot)).len();
+        let size = Size { blocks: blocks.min(self.volume_blocks.into()), beside_reserve };
+        let newer = self.snapshot_versions().skip_while(|&it| it != snapshot).skip(1);
+        self.fits_beside(size, self.kept_versions(MayGo::All).into_iter().chain(newer))
     }
 
     /// `None`: it may not fit, whatever goes.

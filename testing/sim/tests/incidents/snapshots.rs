@@ -378,6 +378,31 @@ fn a_resync_that_a_small_disk_keeps_its_snapshot_from_goes_on_once_that_is_relea
     }
 }
 
+/// Q331. In a cut, A takes a snapshot of so many blocks, and overwrites them. B's older one holds 300.
+#[test]
+fn a_snapshot_that_is_fetched_costs_an_older_one_only_if_it_then_fits() {
+    for (blocks, is_diverged, kept) in
+        [(1000, false, "mon"), (1000, true, "mon"), (300, false, "tue")]
+    {
+        let setup = Setup { reserve_blocks: Some(20), ..Setup::new(6, Layout::dense(2400)) };
+        let mut pair = Pair::level_with(setup);
+        write_all(&mut pair, A, 0..300);
+        take(&mut pair, A, "mon");
+        write_all(&mut pair, A, 0..300);
+        let on_b = Vec::from_iter(is_diverged.then_some(1399));
+        pair.split_writing(A, &Vec::from_iter(300..300 + blocks), &on_b);
+        take(&mut pair, A, "tue");
+        write_all(&mut pair, A, 300..300 + blocks);
+        pair.run_for(millis(10_000));
+        pair.limit_disk(B, Some(blocks as usize + 60));
+        pair.run_for(millis(1500));
+        pair.heal_link();
+        pair.run_for(millis(20_000));
+        assert_eq!(names(&pair, B), [kept], "{blocks} blocks, diverged: {is_diverged}");
+        assert!(!crate::has_problem(&pair, B, Problem::DiskFull));
+    }
+}
+
 /// Q207.
 #[test]
 fn a_snapshot_is_read_without_an_error_as_its_nodes_disk_fails_and_is_replaced() {
