@@ -22,6 +22,11 @@ A process that was away from a `shared` volume passed for a new one until [Q340]
 
 A member of an md RAID, bcachefs and bcache now make a volume exclusive too (row 27 of the list). A first block that cannot be read still counts as no layout.
 That matters only for a layout that neither the memo, the store's note nor the peer has, as when an earlier build did not know it. To take such a block for a layout would make a volume with two writers exclusive for good.
+That was built. It cured the expected failure, and failed 16 of the simulator's tests of bad sectors, each because a volume with no layout had turned exclusive.
+
+Two runs show why. An earlier build has written block 0, the block has gone bad, and the peer cannot give it. In one run it held a RAID's header, and in the other a till's own data.
+The stores differ only in a checksum, and the second volume must stay shared. A record that this release has once read the block would confine the wrong guess to the first start after an upgrade.
+That was not built, since there it would shut out each till that has no ticket.
 
 **Cost:** a write to a volume that is not exclusive looks through the remembered clients.
 
