@@ -454,7 +454,10 @@ def virtual_machine(depot, seller, standby):
         try:
             with socket.create_connection((address, 7000), timeout=5) as line:
                 line.sendall(b"+")
-                answer = line.makefile("rb").read(2)
+                answers = line.makefile("rb")
+                # No count reaches 256, so a zero is the end of an answer to a till that had given up.
+                answer = answers.read(1).strip(b"\0") or answers.read(1)
+                answer += answers.read(1)
         except OSError:
             return False
         if len(answer) == 2:
