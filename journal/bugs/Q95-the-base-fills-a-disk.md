@@ -35,6 +35,7 @@ Now the cut goes, and then the base of the sides, if the replica fits without th
 ## Beside a snapshot
 
 A snapshot from before the divergence shares those blocks in the same way, and both nodes stayed full. To release it did not help, since it stayed as a spare, for repairs, until the fetch was over.
+Another tester showed the same with a released divergence copy.
 
 Now a fetch begins if the replica would fit without all that may be given up. Nothing goes beforehand. Each time that the fetch reaches the reserve, the next version that holds room of its own by then goes.
 A node that has refused a replica asks again four times a second, so a release or a larger disk lets it go on. See [room for a replica](../room-for-a-replica.md).
@@ -44,4 +45,5 @@ A node that has refused a replica asks again four times a second, so a release o
 ## Tests
 
 `a_base_gives_way_to_the_replica_before_any_disk_counts_as_full`, `a_base_gives_way_to_the_replica_after_a_second_cut` and `a_base_gives_way_to_a_replica_that_grows_while_the_link_is_up`.
-`a_snapshot_gives_way_to_the_replica_after_a_second_cut`, `a_snapshot_gives_way_to_a_replica_that_grows_while_the_link_is_up` and `a_replica_with_a_snapshot_in_its_way_*`.
+`a_snapshot_gives_way_to_the_replica_after_a_second_cut`, `a_snapshot_gives_way_to_a_replica_that_grows_while_the_link_is_up`, `a_replica_with_a_snapshot_in_its_way_*` and
+`a_replica_with_a_copy_in_its_way_is_fetched_once_that_is_released`.

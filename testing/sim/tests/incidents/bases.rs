@@ -346,6 +346,24 @@ fn a_replica_with_a_snapshot_in_its_way_is_fetched_once_that_is_released() {
     assert_both_versions_arrive_with_no_disk_full(pair);
 }
 
+/// Q95. So does a copy.
+#[test]
+fn a_replica_with_a_copy_in_its_way_is_fetched_once_that_is_released() {
+    let (mut pair, all) = diverged_without_room_for_base(false);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.split_writing(A, &[0], &[0]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.split_writing(A, &all, &all);
+    pair.heal_link();
+    pair.run_for(millis(20_000));
+    assert!(Side::BOTH.iter().all(|&side| crate::has_problem(&pair, side, Problem::DiskFull)));
+    pair.command(A, Command::Release(copy)).unwrap();
+    pair.run_for(millis(10_000));
+    pair.take_notices();
+    assert_both_versions_arrive_with_no_disk_full(pair);
+}
+
 #[track_caller]
 fn assert_no_base_before_or_after_resolve(mut pair: Pair, winner: Side) {
     heal_until_both_versions_are_whole(&mut pair);
