@@ -14,7 +14,7 @@ Replies that a slow reader had yet to take used up the one quota, and the holder
 ## Fix
 
 [Readers have a pool of their own](../client-bounds.md), and their long reads are made in pieces. A reader is closed only if it has taken nothing for 2 s while another holds nothing and waits.
-In the tester's scripts, the slowest commit took 0.2 s, and no backup failed.
+In the tester's scripts, the slowest commit took 0.2 s, and no backup failed. Nor did one of five with 32 connections each over 10 Mbit/s, in 25 s.
 
 **Cost:** a long read now comes in several chunks, and each counts as a read in the metrics. A client without structured replies still gets it whole, so a slow one delays other long reads of that kind.
 The pools are smaller, so a crowd that takes no replies delays other readers for longer: about 60 of it are closed every 3 s.
