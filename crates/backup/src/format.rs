@@ -181,6 +181,10 @@ pub(crate) fn number_of(name: &str) -> Option<u64> {
     number.parse().ok().filter(|&it| is_plain && name.len() < 48 && it < u64::MAX / 2)
 }
 
+pub(crate) fn is_name_of_copy(name: &str) -> bool {
+    name.split('-').nth(1) == Some("copy")
+}
+
 pub(crate) fn plan_key(name: &str) -> String {
     format!("{BEGUN}/{name}{JSON}")
 }
@@ -238,6 +242,11 @@ impl Layer {
 }
 
 impl Record {
+    /// Its pieces, in order.
+    pub(crate) fn audit_log(&self) -> &[String] {
+        self.files.iter().find(|it| it.name == "audit.log").map_or(&[], |it| &it.pieces)
+    }
+
     pub(crate) fn pieces(&self) -> impl Iterator<Item = &String> {
         self.files.iter().flat_map(|it| &it.pieces)
     }

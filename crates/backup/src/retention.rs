@@ -108,7 +108,7 @@ impl Keep {
                 }
             }
         }
-        if self.reaches_back(HOLD_SECONDS) {
+        if self.reaches_back() {
             for Backup { record, .. } in catalogue.backups().filter(|it| it.is_recent(now)) {
                 // To drop one of a thief's records must not let go what another claims through it.
                 let claimed =
@@ -120,8 +120,9 @@ impl Keep {
         kept
     }
 
-    fn reaches_back(&self, seconds: u64) -> bool {
-        self.0.iter().any(|it| (it.0 as u64).saturating_mul(it.1.least_seconds()) >= seconds)
+    /// These rules are for keeping a past. Shorter ones are for making room.
+    pub(crate) fn reaches_back(&self) -> bool {
+        self.0.iter().any(|it| (it.0 as u64).saturating_mul(it.1.least_seconds()) >= HOLD_SECONDS)
     }
 }
 

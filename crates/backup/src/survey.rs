@@ -72,6 +72,11 @@ impl Survey {
         Ok(Survey { catalogue, objects, unexplained, formerly_pruned, doubtful })
     }
 
+    /// For choosing the newest backup, which may be one that only its objects tell of.
+    pub fn into_catalogue_with_every_head(self) -> Result<Catalogue> {
+        self.catalogue.check_none_is_a_head(&self.unexplained).map(|()| self.catalogue)
+    }
+
     /// The keys at which no depot writes. They count for nothing, and no prune deletes them.
     pub fn strays(&self) -> impl Iterator<Item = &str> {
         let keys = self.objects.iter().map(|it| it.key.as_str());

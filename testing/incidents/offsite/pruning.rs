@@ -181,3 +181,37 @@ fn damaged_settings_condemn_no_volume() {
     backup(&["prune", &url, "--keep", "2"]).ok();
     assert_eq!(each(&list(&url), "name"), [&names[2], full.trim()]);
 }
+
+/// Q370.
+#[test]
+fn the_backup_from_which_a_burnt_depot_was_rebuilt_outlasts_a_prune() {
+    let old = depot().size_bytes(16 * MIB).start();
+    let (_, url) = set_folder(&old, &[]);
+    Record::written(&old.a, 0..5);
+    send(&old.a);
+    Record::written(&old.a, 5..8);
+    let restored = send(&old.a);
+    let new = depot().size_bytes(16 * MIB).start();
+    new.a.run("restore", &["--from", &url, "--yes"]).ok();
+    backup(&["set", dir(&new.a), "--to", &url]).ok();
+    send(&new.a);
+    let last = send(&new.a);
+    for _ in 0..2 {
+        backup(&["prune", &url, "--keep", "1"]).ok();
+        assert_eq!(each(&list(&url), "name"), [&restored, &last]);
+    }
+}
+
+/// Q372.
+#[test]
+fn a_restore_does_not_pass_over_the_newest_backup_whose_record_is_missing() {
+    let pair = depot().size_bytes(16 * MIB).start();
+    let (folder, url) = set_folder(&pair, &[]);
+    Record::written(&pair.a, 0..5);
+    let first = send(&pair.a);
+    Record::written(&pair.a, 5..8);
+    let newest = send(&pair.a);
+    fs::remove_file(folder.join(format!("sent/backups/{newest}.json.zst"))).unwrap();
+    assert_mentions(&pair.a.run("restore", &["--from", &url, "--yes"]).refused(), &newest);
+    pair.a.run("restore", &["--from", &url, "--backup", &first, "--yes"]).ok();
+}

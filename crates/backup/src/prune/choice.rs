@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail};
 use twinvol_history::WriteNumber;
 
-use super::{Wish, imports};
+use super::{Wish, imports, logs};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, plan_key};
 use crate::ledger::Ledger;
@@ -55,11 +55,15 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
     ledger.sides.extend(imports::may_be_replaced(store, &rest)?);
     ledger.seen.extend(rest.records().iter().map(|it| (it.plan.name.clone(), it.digest)));
     ledger.sides.extend(sides(&rest, now));
+    ledger.sides.extend(last_of_former_pairs(&rest));
     let since =
         |name: &String| (name.clone(), *catalogue.ledger.given_up.get(name).unwrap_or(&now));
     ledger.given_up = survey.doubtful.iter().map(since).collect();
 
     let mut kept = &wish.keep.choose(&rest, now) | &ledger.sides;
+    if wish.keep.reaches_back() {
+        kept.extend(logs::last_of_each(store, &rest)?);
+    }
     for plan in catalogue.unfinished().filter(|it| !is_dropped(&it.name)) {
         if let Some(name) = plan.needs().find(|it| is_dropped(it) && !catalogue.is_removed(it)) {
             bail!(
@@ -72,9 +76,8 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
     let mut given_up = catalogue.given_up.clone();
     for (name, since) in &ledger.given_up {
         let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?.ok().map(|it| it.0);
-        // No later backup has a copy's sales.
         let is_held = now.saturating_sub(*since) < HOLD_SECONDS
-            || plan.as_ref().is_some_and(|it| it.kind == Kind::Copy);
+            || plan.as_ref().is_some_and(|it| may_have_own_writes(&rest, it));
         let needs = Vec::from_iter(plan.iter().flat_map(Plan::needs).cloned());
         if is_held && !is_dropped(name) && !needs.iter().any(is_dropped) {
             given_up.remove(name);
@@ -87,6 +90,21 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
     gone.extend(&wish.drop);
     let gone = gone.into_iter().filter(|it| !catalogue.is_removed(it)).cloned().collect();
     Ok(Choice { gone, given_up, ledger })
+}
+
+/// No whole backup is shown to have the sales of this plan. None has those of a copy.
+fn may_have_own_writes(catalogue: &Catalogue, plan: &Plan) -> bool {
+    let mut tips = catalogue.backups().filter_map(|it| it.record.plan.earlier_tip.as_ref());
+    plan.kind == Kind::Copy || !(plan.tip.is_empty() || tips.any(|it| has_all(it, &plan.tip)))
+}
+
+/// The backups from which a new pair was restored. That has the old pair's volume, and not its audit log.
+fn last_of_former_pairs(catalogue: &Catalogue) -> impl Iterator<Item = String> {
+    catalogue.backups().map(|it| &it.record.plan).flat_map(|new| {
+        let follows = new.follows.iter().filter_map(|it| catalogue.get(it)).map(|it| &it.plan);
+        let is_former = |old: &&Plan| old.lineage.zip(new.lineage).is_some_and(|it| it.0 != it.1);
+        follows.filter(is_former).map(|it| it.name.clone())
+    })
 }
 
 /// The backups that were each the last of a side of a divergence.
@@ -112,10 +130,14 @@ fn sides(catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
 
 /// Their tips show that `other` has every write of `plan`, as after a cut in which one node wrote.
 fn is_within(plan: &Plan, other: &Plan) -> bool {
-    let has = |write: &WriteNumber| {
-        other.tip.iter().any(|it| it.generation == write.generation && it.count >= write.count)
-    };
     !plan.tip.is_empty()
-        && plan.tip.iter().all(has)
+        && has_all(&other.tip, &plan.tip)
         && (plan.tip != other.tip || plan.name < other.name)
+}
+
+fn has_all(tip: &[WriteNumber], writes: &[WriteNumber]) -> bool {
+    let has = |write: &WriteNumber| {
+        tip.iter().any(|it| it.generation == write.generation && it.count >= write.count)
+    };
+    writes.iter().all(has)
 }

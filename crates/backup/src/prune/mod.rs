@@ -11,6 +11,7 @@
 mod choice;
 mod garbage;
 mod imports;
+mod logs;
 mod merge;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -190,7 +191,7 @@ impl Prune<'_> {
                  pass --drop for each backup that is beyond repair"
             );
         }
-        // The newest has all of the audit log that any other has.
+        // No other has the end of the audit log.
         let newest = rest.heads().pop().and_then(|it| faults.files.get_key_value(&it.plan.name));
         if let Some((name, damage)) = newest {
             bail!(

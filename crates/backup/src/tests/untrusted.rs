@@ -592,3 +592,111 @@ fn a_restore_goes_on_through_a_prune_at_any_request() {
         assert_eq!(image, world.images["000004-x"], "at {moment}");
     }
 }
+
+/// Q234, which is open for a backup without a receipt: a sender that is killed before its record leaves the same.
+#[test]
+#[should_panic(expected = "check passes")]
+fn a_missing_record_without_a_receipt_fails_a_check() {
+    let world = World::line([1, 2]);
+    world.take(&record_key("000002-x", 0));
+    world.take(&receipt_key("000002-x"));
+    assert!(!world.faults().is_empty(), "check passes");
+}
+
+/// Q376.
+#[test]
+fn a_plan_that_is_given_up_with_all_of_its_data_stays_until_a_backup_has_its_writes() {
+    let tip =
+        |random| vec![WriteNumber { generation: GenerationId { depth: 1, random }, count: 1 }];
+    for is_covered in [false, true] {
+        let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+        let lost = Plan { tip: tip(1), ..world.plan(Some("000001-x"), 2, &mut rng) };
+        let later = Plan {
+            earlier_tip: Some(tip(is_covered.into())),
+            gives_up: vec![lost.name.clone()],
+            ..world.plan(Some("000001-x"), 3, &mut rng)
+        };
+        for plan in [&lost, &later] {
+            assert!(world.begin(plan));
+            world.finish(plan, true);
+        }
+        let key = record_key(&lost.name, 0);
+        let record = world.take(&key);
+        world.take(&receipt_key(&lost.name));
+        for today in [10, 100] {
+            prune(&world.dated(today, |it| it), &keep("1")).unwrap();
+        }
+        world.objects.lock().unwrap().insert(key, record);
+        let image = (!is_covered).then(|| world.images[&lost.name].clone());
+        assert_eq!(world.restore(&lost.name).ok(), image);
+    }
+}
+
+/// Q40, which is open for such rules: only time tells a thief's record from the depot's.
+#[test]
+#[should_panic(expected = "the real backup has gone")]
+fn a_forged_record_removes_no_backup_at_once_under_short_rules() {
+    let mut world = World::line([1, 1]);
+    world.forge("000003-x", &["000002-x"]);
+    prune(&world.dated(1, |_| 1), &keep("2d")).unwrap();
+    assert!(world.names().contains(&"000002-x".into()), "the real backup has gone");
+}
+
+/// Q377, which is open: a ledger that is begun afresh has the lowest number.
+#[test]
+#[should_panic(expected = "the old ledger counts")]
+fn a_ledger_that_is_put_back_does_not_outrank_a_newer_one() {
+    let world = World::line([1, 2]);
+    (0..5).for_each(|_| _ = prune(&world.store(), &keep("100")).unwrap());
+    let key = world.keys().into_iter().find(|it| it.contains("ledger")).unwrap();
+    let old = world.take(&key);
+    prune(&world.store(), &keep("1")).unwrap();
+    world.objects.lock().unwrap().insert(key, old);
+    assert!(world.faults().is_empty(), "the old ledger counts");
+}
+
+/// Q370. The nodes take turns, one is replaced, and the other is put back from an image.
+#[test]
+fn the_last_backup_with_each_audit_log_stays() {
+    for start in [0, crate::objects::PIECE_BYTES - 2, 2 * crate::objects::PIECE_BYTES] {
+        let (mut world, mut rng, mut last) = (World::default(), Rng::with_seed(1), None);
+        for log in ["a1", "a12", "a123", "b1", "b12", "b123", "c1", "b1x", "c12", "b1xy"] {
+            let plan = world.plan(last.as_deref(), 1, &mut rng);
+            assert!(world.begin(&plan));
+            let files = [("audit.log".into(), (" ".repeat(start) + log).into_bytes())];
+            let (store, activity) = (world.store(), Activity::default());
+            send::finish(&store, &world.catalogue(), &plan, (&world, true), &files, &activity)
+                .unwrap();
+            last = Some(plan.name);
+        }
+        for _ in 0..2 {
+            prune(&world.store(), &keep("7d")).unwrap();
+            assert_eq!(world.names(), [1, 3, 6, 9, 10].map(|it| format!("{it:06}-x")));
+            assert!(world.faults().is_empty());
+        }
+    }
+}
+
+/// Q372.
+#[test]
+fn no_backup_is_chosen_beside_a_lost_one_that_may_have_writes_of_its_own() {
+    let newest = |world: &World| {
+        let catalogue = Survey::take(&world.store())?.into_catalogue_with_every_head()?;
+        anyhow::Ok(catalogue.choose(None)?.plan.name.clone())
+    };
+    let mut apart = World::line([1, 2]);
+    apart.back_up(Some("000001-x"), 2, &mut Rng::with_seed(1));
+    for is_missing in [false, true] {
+        let cases = [
+            (World::line([1, 2]), None),
+            (apart.fork(), None),
+            (World::resolved(), Some("000004-x")),
+        ];
+        for (world, chosen) in cases {
+            let key = record_key("000002-x", 0);
+            world.take(&key);
+            (!is_missing).then(|| world.put(&key, b"junk"));
+            assert_eq!(newest(&world).ok().as_deref(), chosen);
+        }
+    }
+}

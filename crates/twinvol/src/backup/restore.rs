@@ -13,6 +13,7 @@ use twinvol_backup::depot::{self, Settings};
 use twinvol_backup::format::Record;
 use twinvol_backup::read;
 use twinvol_backup::store::{Damaged, Store};
+use twinvol_backup::survey::Survey;
 use twinvol_host::system::service::owner;
 use twinvol_host::units::{date, exact_size};
 use twinvol_mirror::Image;
@@ -31,7 +32,9 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
     let store = Store::open(&args.from, &Settings::access(&directory)?)?;
     let catalogue = match &args.backup {
         Some(name) => Catalogue::load_chain(&store, name)?,
-        None => Catalogue::load(&store)?,
+        None => Survey::take(&store)?
+            .into_catalogue_with_every_head()
+            .context("nothing was restored")?,
     };
     let record = catalogue.choose(args.backup.as_deref()).context("nothing was restored")?;
     let (name, bytes) = (&record.plan.name, record.plan.size_bytes);
