@@ -3,13 +3,14 @@
 //!
 //! Its history has the writes that it replaces, but its volume lacks their data. So across an import,
 //! the history proves nothing: no version is dropped or overwritten, no client stays, and nothing is merged.
-//! Its generation is marked as a stand-in. An earlier release's is known only by its copy, or as a node's last import.
+//! Its generation is marked as a stand-in. An earlier release's is known only by its copy, or as a node's last import,
+//! which the other node notes.
 
 use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::{BlockSet, Mark, Record, Set, SetOp, VersionId};
 
 use super::catalogue::Listing;
-use super::notes::{self, IMPORT};
+use super::notes::{self, IMPORT, PEERS_IMPORT};
 use super::state::Versions;
 use super::writing::Author;
 use crate::api::{Act, Asker, CopyId, Image, Imported, Notice, plain};
@@ -48,7 +49,18 @@ impl Versions {
 
     /// At each meeting, since no copy tells of an import that found nothing to keep.
     pub(crate) fn hear_of_import(&mut self, import: Option<Tip>) {
+        let is_unmarked = |tip: &&Tip| !tip.newest().is_some_and(|it| it.is_marked());
+        if let Some(tip) = import.as_ref().filter(is_unmarked)
+            && self.noted_import_of_peer().as_ref() != Some(tip)
+            && !self.memo().disk_is_out()
+        {
+            notes::save(self.log.store_mut(), PEERS_IMPORT, tip);
+        }
         self.peers_import = import;
+    }
+
+    fn noted_import_of_peer(&self) -> Option<Tip> {
+        notes::load(self.contents().note(PEERS_IMPORT)).ok()
     }
 
     pub(super) fn has_peer_imported_since(&self, old: &Tip, peers_tip: &Tip) -> bool {
@@ -68,6 +80,7 @@ impl Versions {
         self.history.contains(self.tip(), old)
             && !self.history.may_have_replaced(self.tip(), old)
             && !self.has_peer_imported_since(old, self.tip())
+            && !self.noted_import_of_peer().is_some_and(|it| self.is_between(&it, old, self.tip()))
     }
 
     /// Whether an import lies between that base and the copy, or the volume for which the copy was left.
