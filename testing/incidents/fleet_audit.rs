@@ -503,3 +503,110 @@ fn a_dead_disk_is_not_logged_as_having_come_back() {
     wait_for_both_logs(&pair, "accept_loss");
     assert!(pair.nodes().iter().all(|node| entries(node, "found").is_empty()));
 }
+
+fn servers_of(office: &Office) -> Servers {
+    let york = Servers::start(depot().config("peer_search = '0s'"));
+    york.nodes().iter().for_each(|node| node.stop());
+    office.fleet.enlist_stopped("york", &york);
+    york
+}
+
+/// Q373.
+#[test]
+fn sales_on_a_disk_that_dies_in_a_cut_are_an_open_case_while_the_cut_lasts() {
+    let office = Office::new();
+    let york = servers_of(&office);
+    york.separate();
+    Record::written(&york.a, 0..10);
+    york.fail_disk(Side::A);
+    let is_open =
+        || open(&office.audit_beside(&york.a)).contains(&"york possible_loss open".into());
+    assert!(is_open());
+    york.fit_new_disk(Side::A);
+    york.a.run("attach", &[]).ok();
+    assert_critical(&york.a, "OLD_DISK");
+    assert!(is_open());
+}
+
+/// Q373.
+#[test]
+fn a_diverged_pair_whose_disk_dies_is_still_an_open_case() {
+    let office = Office::new();
+    let york = servers_of(&office);
+    york.separate();
+    Record::written(&york.a, 0..10);
+    Record::written(&york.b, 5..20);
+    york.rejoin("diverged");
+    wait_until("each has the other's version", || {
+        let is_whole = |it: Value| it["missing_blocks"] == 0 && it["unmirrored_blocks"] == 0;
+        york.nodes().iter().all(|node| is_whole(node.status()))
+    });
+    york.fail_disk(Side::A);
+    york.b.wait_for("separated");
+    assert_critical(&york.b, "REPLICA_HELD");
+    assert_eq!(open(&office.audit_beside(&york.b)), ["york possible_loss open"]);
+}
+
+/// Q373.
+#[test]
+fn two_empty_disks_are_an_open_case() {
+    let office = Office::new();
+    let york = office.enlist("york");
+    Record::written(&york.a, 0..10);
+    york.nodes().iter().for_each(|node| node.stop());
+    york.nodes().iter().for_each(|node| fs::remove_dir_all(data_dir(node)).unwrap());
+    york.start();
+    york.nodes().iter().for_each(|node| assert_critical(node, "OLD_DISK"));
+    assert!(open(&office.audit(&["--all"])).contains(&"york possible_loss open".into()));
+}
+
+/// Q374.
+#[test]
+fn a_lone_sale_that_the_peer_has_only_heard_of_is_logged_when_it_goes_bad() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.limit_resync(PAUSE);
+    york.b.stop();
+    let mut record = Record::written(&york.a, 0..100);
+    york.b.start();
+    york.wait_for("resyncing");
+    // Once b has confirmed a later write, it has the marks.
+    record.write(&york.a, [200]);
+    wait_until("b has heard of the sales", || york.b.status()["missing_blocks"] != 0);
+    record.write(&york.a, [201]);
+    york.b.stop();
+    york.a.wait_for("separated");
+    rot(&york.a, &record, 95);
+    assert!(york.a.client().read(95 * 4096, 4096).is_err());
+    record.write(&york.a, [95]);
+    york.b.start();
+    york.limit_resync(RESUME);
+    york.assert_level(&record);
+    assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
+}
+
+/// Q375.
+#[test]
+fn a_copy_whose_evidence_is_incomplete_is_released_only_by_name() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.b.stop();
+    Record::written(&york.a, 20..30);
+    york.a.stop();
+    york.b.start();
+    let on_b = Record::written(&york.b, 0..10);
+    rot(&york.b, &on_b, 5);
+    york.a.start();
+    york.wait_for("diverged");
+    resolve(&york.a, "a", &[]).ok();
+    york.wait_for("connected");
+    wait_until("b knows of the hole", || york.b.copies()[0]["unreadable_blocks"] == 1);
+    let copy = copy_id(&york.b.copies()[0]).to_owned();
+    york.b.run("settle", &[&copy, "--evidence", "/dev/null"]).ok();
+    wait_for_both_logs(&york, "settle");
+    let (_, steps) = office.fleet.json(&["release", "--all", "--older-than", "0s", "--yes"]);
+    assert_mentions(&steps.to_string(), "may lack sales");
+    assert_eq!(york.nodes().map(|node| node.copies().len()), [1, 1]);
+    office.fleet.json(&["release", "york", "--copy", &copy, "--yes"]);
+    wait_for_both_logs(&york, "release");
+}

@@ -10,6 +10,9 @@ use twinvol_mirror::EvidenceFile;
 
 use crate::report::CopyReport;
 
+/// In front of the name of evidence that may lack sales.
+pub const INCOMPLETE: &str = "INCOMPLETE, ";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evidence {
     pub file: EvidenceFile,

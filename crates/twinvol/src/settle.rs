@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use twinvol_admin::control::client::Daemon;
 use twinvol_admin::control::{Query, Subject};
-use twinvol_admin::evidence::{self, Evidence};
+use twinvol_admin::evidence::{self, Evidence, INCOMPLETE};
 use twinvol_admin::report::CopyReport;
 use twinvol_mirror::{CopyId, EvidenceFile, Refusal};
 use twinvol_recover::case::{self, Case, Origin};
@@ -101,7 +101,7 @@ fn record(
     let mut logged = evidence.clone();
     if !flaws.is_empty() {
         // In the name, so that a node of any release logs and shows it. A long one loses its end.
-        logged.name = format!("INCOMPLETE, {flaws}: {}", evidence.name);
+        logged.name = format!("{INCOMPLETE}{flaws}: {}", evidence.name);
     }
     node.ask(&Query::Settle(id, logged))?;
     if !flaws.is_empty() {

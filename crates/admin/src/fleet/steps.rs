@@ -256,10 +256,11 @@ pub fn plan_releases(
                     let detail = format!("copy {} is a replica, which cannot be released; it goes once the pair is level", copy.id);
                     return Step::none(&pair.pair, Outcome::Failed, detail);
                 }
-                if is_named(pair, copy) || !copy.awaits_operator() {
+                if is_named(pair, copy) || !(copy.awaits_operator() || copy.is_settled_in_part()) {
                     return release(pair, copy);
                 }
                 let reason = match copy.in_flight {
+                    _ if copy.is_settled_in_part() => "was settled with evidence that may lack sales; settle it again, or name it with --copy",
                     true => "may hold a sale; look at it, and name it with --copy",
                     false => "is unsettled; recover its sales and run `twinvol settle` on a node, or name it with --copy",
                 };

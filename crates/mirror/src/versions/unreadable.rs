@@ -52,12 +52,19 @@ impl Versions {
         }
     }
 
-    /// The peer cannot have a write that it has yet to hear of. So a hole there is news at once: it may be
-    /// written over before the peer can be asked.
+    /// Whether the peer's disk may lack any of these. That it has heard of a write does not show that it has fetched it.
+    fn may_be_only_here(&self, blocks: Range<u32>) -> bool {
+        self.memo().peer_lacks_base()
+            || [self.changed(), self.set(Set::Unsent)]
+                .iter()
+                .any(|it| it.intersects(blocks.clone()))
+    }
+
+    /// A hole in what may be on this disk only is news at once: it may be written over before the peer can be asked.
     pub(crate) fn audit_unsent_holes(&mut self, read: &[Block], is_retry: bool) {
-        let sets = [Set::Lost(self.volume()), Set::Unsent].map(|it| self.set(it));
-        let mut damaged = read.iter().filter(|block| block.data.is_none());
-        if damaged.any(|block| sets.iter().all(|set| set.contains(block.number))) {
+        let lost = self.set(Set::Lost(self.volume()));
+        let mut damaged = read.iter().filter(|it| it.data.is_none()).map(|it| it.number);
+        if damaged.any(|it| lost.contains(it) && self.may_be_only_here(it..it + 1)) {
             self.audit_holes(is_retry);
         }
     }
@@ -65,8 +72,8 @@ impl Versions {
     /// These blocks of the volume are about to be written. News that waits for the next pass over the holes
     /// would not last until then, since it is only a count.
     pub(super) fn audit_holes_under(&mut self, blocks: Range<u32>) {
-        let (lost, unsent) = (self.set(Set::Lost(self.volume())), self.set(Set::Unsent));
-        if lost.intersects(blocks) && lost.ranges().any(|it| unsent.intersects(it)) {
+        let lost = self.set(Set::Lost(self.volume()));
+        if lost.intersects(blocks) && lost.ranges().any(|it| self.may_be_only_here(it)) {
             self.audit_holes(true);
         }
     }

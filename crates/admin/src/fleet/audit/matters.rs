@@ -13,7 +13,7 @@ use crate::fleet::condition::are_diverging;
 use crate::fleet::survey::Pair;
 use crate::report::Report;
 use crate::report::access::{lost_writes, unheard_writes};
-use crate::report::health::{BLOCKS_LOST, MEMO_LOST, WRITES_OUT_OF_REACH};
+use crate::report::health::{BLOCKS_LOST, MEMO_LOST, OLD_DISK, REPLICA_HELD, WRITES_OUT_OF_REACH};
 
 /// The id of a divergence that nobody has resolved yet. Its resolve gives it another.
 const NOW: &str = "now";
@@ -205,11 +205,6 @@ impl Matters<'_> {
                 self.keep_open(kind, of_loss(kind, writer, since), what, ACCEPT);
             }
         }
-        if report.has(WRITES_OUT_OF_REACH) {
-            let what = (None, "acknowledged writes are only on a disk that is out of reach");
-            let step = "nobody has brought that disk back, or run `twinvol accept`";
-            self.keep_open(Kind::PossibleLoss, OUT_OF_REACH.into(), what, step);
-        }
         if report.has(BLOCKS_LOST) {
             let what = format!("{} cannot read blocks of the volume or of a copy", status.node);
             let step = "they are still unreadable; see `twinvol status` there";
@@ -220,6 +215,22 @@ impl Matters<'_> {
             let id = format!("memo of {}", status.node);
             self.keep_open(Kind::MemoLost, id, (None, "the memo was lost"), ACCEPT);
         }
+    }
+}
+
+/// Why sales may be missing that no log can have as a loss yet, since that takes a meeting of two disks.
+fn out_of_reach(reports: &[&Report]) -> Option<&'static str> {
+    let any = |holds: fn(&Report) -> bool| reports.iter().any(|it| holds(it));
+    if any(|it| it.has(WRITES_OUT_OF_REACH)) {
+        Some("acknowledged writes are only on a disk that is out of reach")
+    } else if any(|it| it.has(OLD_DISK) && !it.status.serving_through_peer) {
+        Some("a disk is old or empty, and nothing shows that another has its acknowledged writes")
+    } else if any(|it| it.status.state == State::Failed && !it.status.linked) {
+        Some("a disk is out of service in a cut, and may have writes that the other lacks")
+    } else if any(|it| it.status.state == State::Failed) && any(|it| it.has(REPLICA_HELD)) {
+        Some("a disk is out of service, and a replica has writes that the volume lacks")
+    } else {
+        None
     }
 }
 
@@ -245,6 +256,10 @@ pub(super) fn cases(
     earlier.iter().for_each(|it| matters.recall(it));
     let reports = Vec::from_iter(pair.answering().map(|(_, report)| report));
     reports.iter().for_each(|report| matters.hear(report));
+    if let Some(what) = out_of_reach(&reports) {
+        let step = "nobody has brought that disk back, or run `twinvol accept`";
+        matters.keep_open(Kind::PossibleLoss, OUT_OF_REACH.into(), (None, what), step);
+    }
     if reports.iter().any(|it| it.status.state == State::Diverged) || are_diverging(&reports) {
         let since = reports.iter().flat_map(|it| it.state_since_unix_seconds).min();
         let what = (since, "both nodes have written alone");
