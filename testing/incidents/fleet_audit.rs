@@ -516,7 +516,8 @@ fn servers_of(office: &Office) -> Servers {
 fn sales_on_a_disk_that_dies_in_a_cut_are_an_open_case_while_the_cut_lasts() {
     let office = Office::new();
     let york = servers_of(&office);
-    york.separate();
+    york.b.stop();
+    york.a.wait_for("separated");
     Record::written(&york.a, 0..10);
     york.fail_disk(Side::A);
     let is_open =
@@ -600,6 +601,7 @@ fn a_copy_whose_evidence_is_incomplete_is_released_only_by_name() {
     york.wait_for("diverged");
     resolve(&york.a, "a", &[]).ok();
     york.wait_for("connected");
+    assert!(open_copy(&york.b, &york.b.copies()[0]).read(5 * 4096, 4096).is_err());
     wait_until("b knows of the hole", || york.b.copies()[0]["unreadable_blocks"] == 1);
     let copy = copy_id(&york.b.copies()[0]).to_owned();
     york.b.run("settle", &[&copy, "--evidence", "/dev/null"]).ok();
