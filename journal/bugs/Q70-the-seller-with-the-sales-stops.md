@@ -27,5 +27,5 @@ For the rest: `sales_that_the_daemon_cannot_see`, `answers_over_udp`, `a_node_th
 ## Cost
 
 While the pair is not level, the seller reads the TCP table ten times a second, and saves its record once a second. The note and the record have new optional fields. Beside an earlier build, writes decide as before.
-Meanwhile the kernel also runs a short filter on each packet, for the runner. To make way for a node that was down costs a stop and a start.
+Meanwhile the kernel also runs a short filter on each packet, for the runner. To make way for a node that was down costs a stop and a start. If that start keeps failing, nobody sells until an operator answers `NOT_SERVING`.
 A seller that takes its address back shares it with its rival for a few seconds.
