@@ -62,3 +62,16 @@ So each of the 61 scenarios has passed on some build, and 42 on the last with ex
 | Two setups | `service set` took the other node's address for a stranger's. In the one that was traced the link was down just then. The message now says to wait |
 
 T26's script `second-restart`, which needs no guests, says BUG. It asks for the rule for two sellers that [was replaced](two-sellers.md).
+
+## After the rest of Q70
+
+Two emulated pairs ran, on ext4, on a host of 32 cores with a load of up to 100. The scenarios came from a queue, with their own limits. No run found a confirmed sale missing.
+
+| Build | Passed |
+|---|---|
+| ff637c7d, the dev profile | `dead_system_disk`, `frozen_in_two_cuts`, `busy_mount`, `move` |
+| The same with the overheard sales and the limits on systemd | `hung_systemd`, `slow_dependent`, `tills_over_udp`, `seller_that_was_down`, `frozen_in_a_cut`, `dropped_probes`. The scripts of Q70 to Q76 |
+| A release build without those | `no_other_way_to_start`, `only_root_sets_it`, `package_update`, `systemd_reexec`, `killed_runner`, `fenced_device`, `failing_unit`, `suspended_in_a_cut`, `dead_seller`, `virtual_machine`, `growth`, `settings`, `missing_disk`, `upgrade`, `backups`, `evicted_nbd_client`, `hidden_processes`, `stop_and_start`, `two_sellers`, `bare_mount_point`, `target_members`, `fleet`, `shutdown`, `unreachable`, `frozen_seller` |
+
+`virtual_machine` and `hidden_processes` each failed once by a fault of their own, and passed [once mended](changed-tests/0.4.0-service-rest.md). The other scenarios were not run.
+Beside a systemd that hung, the standby sold after 120 s, and the till had no sale for 29 s of those.

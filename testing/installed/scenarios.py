@@ -899,6 +899,8 @@ def hidden_processes(depot, seller, standby):
     """U74: the daemon cannot see the runner, and has fenced an nbd-client and the runner's last device."""
     drop_in = "/run/systemd/system/twinvol@depot.service.d/hidden.conf"
     restart = "systemctl daemon-reload; systemctl restart twinvol@depot"
+    # An earlier scenario's fence would keep this one's nbd-client out.
+    seller.attempt("twinvol hold depot --unfence --yes")
     seller.run(rf"""twinvol service stop depot; printf '[Service]\nProtectProc=invisible\n' | install -Dm644 /dev/stdin {drop_in}; {restart}""")
     depot.await_state("connected")
     seller.run("""udevadm settle; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0; twinvol status depot | grep 'a process (pid'
