@@ -6,7 +6,8 @@ use twinvol_mirror::{CopyId, Export, Offline};
 use twinvol_store::BLOCK_BYTES;
 
 use super::Oracle;
-use super::writes::NEVER;
+use super::copies::Listed;
+use super::writes::{NEVER, Pieces};
 use crate::Side;
 use crate::content::{self, CELLS, WriteId};
 use crate::disk::SimDisk;
@@ -109,26 +110,46 @@ impl Oracle {
     /// An operator is about to release `id`. If that is not known cell by cell, the `disks` show
     /// what goes with it.
     pub(crate) fn releasing(&mut self, id: CopyId, mut disks: [SimDisk; 2]) {
+        for side in Side::BOTH {
+            if self.nodes[side].listed.get(&id) == Some(&Listed::Replica) {
+                let held = self.read_whole(side, &mut disks[side], id, true);
+                self.nodes[side].in_released_replica = held.map(|it| (id, self.pieces_in(&[it])));
+            }
+        }
         if self.is_released(id) || self.copies.get(&id).is_none_or(|it| it.loser.is_some()) {
             return;
         }
-        let mut read = |side: Side| {
-            let offline = Offline::open(&mut disks[side]).ok()?;
-            offline.copies().iter().find(|it| it.id == id && it.complete && !it.replica)?;
-            Some(self.export(side, &offline, &mut disks[side], Export::Copy(id)))
-        };
-        let held = read(Side::A).zip(read(Side::B)).map(|both| {
-            let is_held = |&piece: &usize| {
-                let (old, cell) = self.writes.locate(piece);
-                [&both.0, &both.1].iter().any(|contents| match contents[cell / CELLS] {
-                    Some(values) => (self.writes.behind(cell, values[cell % CELLS]))
-                        .any(|(new, _)| self.writes.may_cover(new, old, cell)),
-                    None => true,
-                })
-            };
-            self.writes.every_piece().filter(is_held).collect()
-        });
+        let mut read = |side: Side| self.read_whole(side, &mut disks[side], id, false);
+        let held = read(Side::A).zip(read(Side::B)).map(|both| self.pieces_in(&[both.0, both.1]));
         self.copies.entry(id).and_modify(|copy| copy.released = held);
+    }
+
+    fn read_whole(
+        &self,
+        side: Side,
+        disk: &mut SimDisk,
+        id: CopyId,
+        is_replica: bool,
+    ) -> Option<Contents> {
+        let offline = Offline::open(disk).ok()?;
+        offline
+            .copies()
+            .iter()
+            .find(|it| it.id == id && it.complete && it.replica == is_replica)?;
+        Some(self.export(side, &offline, disk, Export::Copy(id)))
+    }
+
+    /// Those that any of these holds, or has written over.
+    fn pieces_in(&self, versions: &[Contents]) -> Pieces {
+        let is_held = |&piece: &usize| {
+            let (old, cell) = self.writes.locate(piece);
+            versions.iter().any(|contents| match contents[cell / CELLS] {
+                Some(values) => (self.writes.behind(cell, values[cell % CELLS]))
+                    .any(|(new, _)| self.writes.may_cover(new, old, cell)),
+                None => true,
+            })
+        };
+        self.writes.every_piece().filter(is_held).collect()
     }
 
     fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {

@@ -181,6 +181,8 @@ struct Watched {
     listed: BTreeMap<CopyId, Listed>,
     /// It listed this replica before its last turn, and an operator has asked to release that name.
     released_replica: Option<CopyId>,
+    /// What its disk had in that replica as the operator asked. `somewhere` leaves a replica out.
+    in_released_replica: Option<(CopyId, Pieces)>,
     frozen: BTreeMap<u64, Image>,
     freezing: BTreeMap<CommandId, Version>,
     /// The copy that it has been told to promote.
