@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::narrow::Narrow;
 use crate::api::Delivery;
 use crate::out::Out;
 
@@ -49,6 +50,8 @@ pub(crate) struct Carriage {
     inward_bytes: u64,
     round_trip: Duration,
     news: Carried,
+    /// It outlives a link, or each new try would begin with a long wait.
+    pub(crate) narrow: Narrow,
 }
 
 /// Since the last turn.
@@ -60,8 +63,8 @@ pub(super) struct Carried {
 
 impl Carriage {
     pub(crate) fn link_up(&mut self) {
-        *self =
-            Carriage { losses: self.losses, round_trip: self.round_trip, ..Carriage::default() };
+        let Carriage { losses, round_trip, narrow, .. } = *self;
+        *self = Carriage { losses, round_trip, narrow, ..Carriage::default() };
     }
 
     pub(crate) fn note(&mut self, out: &Out, delivery: Delivery) {
@@ -72,6 +75,7 @@ impl Carriage {
         let last_look = std::mem::replace(&mut self.looked_at, now);
         if now > last_look + LONGEST_GAP {
             (self.awaited_since, self.is_trickling, self.was_trickling) = (now, false, false);
+            self.narrow.end_run();
         }
         let before = *self.acknowledged_bytes.get_or_insert_with(|| {
             self.lost_packets = [lost_packets; 2];
@@ -87,10 +91,12 @@ impl Carriage {
             self.count_loss(now);
         }
         if !has_arrived {
+            self.narrow.note(out, bytes, round_trip);
             let is_late = last_look > self.awaited_since + LATE_AFTER + 2 * round_trip;
             return self.is_trickling |= bytes > 0 && is_late;
         }
         (self.arrived_at, self.awaited_since) = (now, now);
+        self.narrow.end_run();
         self.was_trickling = std::mem::take(&mut self.is_trickling);
         let [counted, last] = self.lost_packets;
         self.lost_packets = [counted.max(last.min(lost_packets)), lost_packets];

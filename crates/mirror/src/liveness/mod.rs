@@ -7,13 +7,14 @@
 //! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
 //! `carriage` and the clients' `pace`. `long_waits` use up its patience, and `relapses` says when it tries
 //! again. `standstill` is the view of the node that it leaves, and `roll_call` covers the pauses
-//! that are too short for a guest to notice.
+//! that are too short for a guest to notice. A link that is `narrow` gets small batches of the resync.
 
 mod carriage;
 mod impatience;
 mod lag;
 mod lease;
 mod long_waits;
+mod narrow;
 mod pace;
 mod patience;
 mod periods;
@@ -28,6 +29,7 @@ mod writers;
 pub(crate) use self::carriage::Carriage;
 pub(crate) use self::impatience::{Impatience, Turn};
 pub(crate) use self::lease::{Grant, Lease};
+pub(crate) use self::narrow::Narrow;
 pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
 pub(crate) use self::roll_call::RollCall;

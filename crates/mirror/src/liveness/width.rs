@@ -64,6 +64,7 @@ struct Span {
     began: Duration,
     sent_before: u64,
     received_before: u64,
+    resync_before: u64,
     /// How long writes have waited for the peer, and how long they should have at most.
     waited: Duration,
     allowed: Duration,
@@ -194,6 +195,7 @@ impl Width {
                 began: out.now,
                 sent_before: out.sent_bytes,
                 received_before: out.received_bytes,
+                resync_before: out.counters.resync_bytes_sent_total,
                 ..Span::default()
             });
         }
@@ -203,10 +205,12 @@ impl Width {
     fn judge(&mut self, out: &Out, span: &Span) {
         let sent = out.sent_bytes - span.sent_before;
         let received = out.received_bytes - span.received_before;
+        // The resync takes what the writes leave of any link, so ballast of its size would only hold them up.
+        let is_resyncs = out.counters.resync_bytes_sent_total - span.resync_before > sent / 2;
         // What comes in does not prove the way out wide.
         if sent >= WIDE_BYTES || span.waited < span.allowed + SPAN / HELD_UP_PART {
             self.failed_trials = self.failed_trials.saturating_sub(1);
-        } else if span.rounds >= FEWEST_ROUNDS && out.now >= self.respite_until {
+        } else if span.rounds >= FEWEST_ROUNDS && out.now >= self.respite_until && !is_resyncs {
             let may_be_way_in = sent < received && received < WIDE_BYTES;
             let is_inward = may_be_way_in && self.doubts_way_in;
             self.trial = Some(Trial {

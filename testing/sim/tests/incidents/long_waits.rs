@@ -563,3 +563,22 @@ fn a_wait_behind_the_resync_splits_nothing() {
     till.sell(100);
     assert_eq!(till.separations(), before);
 }
+
+/// Q362. Over 2 Mbit/s the resync takes 12 s by itself, and a usual batch a quarter of a second.
+#[test]
+fn a_resync_over_a_narrow_link_ends_beside_rare_sales() {
+    let (mut setup, shipped) = (Setup::new(5, Layout::dense(800)), Config::default());
+    (setup.config.patience, setup.config.peer_patience) = (shipped.patience, shipped.peer_patience);
+    setup.config.resync_batch_blocks = 64;
+    setup.lengthen_log(512);
+    let mut till = Till::on(Pair::level_with(setup), A, 1);
+    till.sell(1000);
+    till.pair.split_writing(A, &Vec::from_iter(30..800), &[]);
+    till.pair.set_link_time_per_block(millis(16));
+    till.pair.heal_link();
+    let before = till.separations();
+    till.sell_rarely(25_000, 500);
+    let (splits, frozen_for) = (till.separations() - before, till.frozen_for);
+    assert!(splits <= 1 && frozen_for < millis(2500), "{splits} splits, {frozen_for:?}");
+    assert_eq!(till.pair.status(B).missing_blocks, 0);
+}
