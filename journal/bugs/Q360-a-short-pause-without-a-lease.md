@@ -15,7 +15,7 @@ But earlier waits take the peer's down to 30 ms, and before the feed the peer wa
 
 ## Fix
 
-Without a lease, beside the only writer, the least patience counts (`Node::only_writer_is_unbound`). A pause of over 22 ms then makes the waiting writes late.
+Without a lease, beside the only writer, the least patience counts (`Node::peer_is_unbound`). A pause of over 22 ms then makes the waiting writes late.
 The patience that the pulse tells would not do: it is that with the disk, and a paused virtual machine looks like a cut.
 
 ## Test

@@ -46,10 +46,12 @@ impl Config {
 /// A link that falls silent.
 impl Periods {
     pub(crate) const USUAL_LINK_TIMEOUT: Duration = Duration::from_millis(700);
+    /// No setting is shorter.
+    pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_millis(50);
 
-    /// Beside a peer that has told its timeout. No setting is under the least that counts here.
+    /// Beside a peer whose timeout is known.
     pub(crate) fn beside(self, peers_timeout: Option<Duration>) -> Periods {
-        let peers = peers_timeout.unwrap_or(Duration::MAX).max(Duration::from_millis(50));
+        let peers = peers_timeout.unwrap_or(Duration::MAX).max(Self::LEAST_LINK_TIMEOUT);
         Periods { shorter_timeout: self.link_timeout.min(peers), ..self }
     }
 

@@ -8,6 +8,18 @@ use std::time::Duration;
 use super::lease::Lease;
 use super::periods::Periods;
 
+/// What is known of the peer's `link_timeout`.
+#[derive(Clone, Copy, Default)]
+enum PeersTimeout {
+    #[default]
+    Unheard,
+    Told(Duration),
+    /// An earlier release tells none, but its leases are that long while it is not impatient.
+    Shown(Duration),
+    /// It is impatient, or grants this node no leases. This is the default, or less if it has shown less.
+    Hidden(Duration),
+}
+
 #[derive(Default)]
 pub(crate) struct Standstill {
     /// When the process, the disk or the memo last held writes up for too long. Those from before are late.
@@ -19,10 +31,66 @@ pub(crate) struct Standstill {
     last_lease: Duration,
     /// The last lease that was no shorter than the one before. They shrink as the peer runs out of patience.
     usual_lease: Option<Duration>,
+    peers_timeout: PeersTimeout,
+    last_pulse_was_patient: bool,
+    /// Since that pulse. Only the next shows that the peer had not turned impatient meanwhile.
+    patient_lease: Option<Duration>,
 }
 
 impl Standstill {
+    /// The peer may have restarted with other settings.
+    pub(crate) fn link_up(&mut self) {
+        (self.last_pulse_was_patient, self.patient_lease) = (false, None);
+        if let PeersTimeout::Shown(_) = self.peers_timeout {
+            self.hide_peers_timeout();
+        }
+    }
+
+    pub(crate) fn note_pulse(&mut self, timeout: Option<Duration>, is_impatient: bool) {
+        self.last_pulse_was_patient = !is_impatient;
+        match (timeout, self.patient_lease.take(), self.peers_timeout) {
+            (Some(timeout), ..) => self.peers_timeout = PeersTimeout::Told(timeout),
+            (None, Some(lease), _) if !is_impatient => {
+                self.peers_timeout = PeersTimeout::Shown(lease)
+            }
+            (None, None, PeersTimeout::Shown(_)) if !is_impatient => {}
+            (None, ..) => self.hide_peers_timeout(),
+        }
+    }
+
+    fn hide_peers_timeout(&mut self) {
+        let last = self.peers_timeout().unwrap_or(Duration::MAX);
+        self.peers_timeout = PeersTimeout::Hidden(last.min(Periods::USUAL_LINK_TIMEOUT));
+    }
+
+    pub(crate) fn peers_timeout(&self) -> Option<Duration> {
+        match self.peers_timeout {
+            PeersTimeout::Unheard => None,
+            PeersTimeout::Told(it) | PeersTimeout::Shown(it) | PeersTimeout::Hidden(it) => Some(it),
+        }
+    }
+
+    /// It may then be shorter than [`Self::peers_timeout`].
+    pub(crate) fn peers_timeout_is_hidden(&self) -> bool {
+        matches!(self.peers_timeout, PeersTimeout::Hidden(_))
+    }
+
+    /// A node asks for the next lease by then, since [`Self::limit`] goes by the last. An impatient
+    /// peer's shrink within a few stalls, however long the timeouts are.
+    pub(crate) fn lease_is_news_for(&self) -> Duration {
+        let usual = Periods::USUAL_LINK_TIMEOUT / 7;
+        match self.peers_timeout {
+            // Its timeout may be as short as that lease, and it counts from the last that it has heard.
+            PeersTimeout::Hidden(_) => {
+                usual.min(self.last_lease.max(Periods::LEAST_LINK_TIMEOUT) / 5)
+            }
+            _ if self.last_pulse_was_patient => Duration::MAX,
+            _ => usual,
+        }
+    }
+
     pub(crate) fn note_lease(&mut self, length: Duration) {
+        self.patient_lease = Some(length).filter(|_| self.last_pulse_was_patient);
         if length >= std::mem::replace(&mut self.last_lease, length) && !length.is_zero() {
             self.usual_lease = Some(length);
         }

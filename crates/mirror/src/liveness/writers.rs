@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// A till may pause for this long between two sales.
 const MAY_WRITE_AGAIN_WITHIN: Duration = Duration::from_secs(60);
+/// Half of the least time for which a node's clients must have been quiet.
+const LATELY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Writers {
@@ -25,6 +27,11 @@ impl Writers {
 
     pub(crate) fn may_include_theirs(&self, now: Duration) -> bool {
         self.theirs_write_until.is_some_and(|until| now < until + MAY_WRITE_AGAIN_WITHIN)
+    }
+
+    /// If not, the peer's very next write may make it the only writer.
+    pub(crate) fn ours_wrote_lately(&self, at: Duration) -> bool {
+        self.ours_wrote_at.is_some_and(|wrote_at| at < wrote_at + LATELY)
     }
 
     /// This node's wrote last, after the peer's had been quiet. That does not lapse.

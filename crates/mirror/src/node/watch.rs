@@ -23,6 +23,8 @@ impl Node {
                 let [asked_at, length] =
                     [asked_at_micros, length_micros].map(Duration::from_micros);
                 self.standstill.note_lease(length);
+                let next_ask = now.saturating_add(self.standstill.lease_is_news_for());
+                self.lease.next_ask = self.lease.next_ask.min(next_ask);
                 self.lease.take(now, asked_at, length)
             }
             LeaseMessage::Goodbye => {

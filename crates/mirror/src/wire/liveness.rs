@@ -68,7 +68,7 @@ pub(crate) struct Pulse {
     /// How far the sender's audit log is synced. The receiver's log keeps that, out of its root's reach.
     #[n(19)]
     pub(crate) log_head: Option<minicbor::bytes::ByteArray<32>>,
-    /// The sender's, if that is not the default, or the receiver has told its own.
+    /// The sender's. An earlier release does not tell it.
     #[n(20)]
     pub(crate) link_timeout_micros: Option<u64>,
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ciborium::Value;
 use twinvol_mirror::{
-    Access, Config, Effect, Event, Identity, LinkLoss, Node, Notice, Reply, Request, Rule,
+    Access, Config, Effect, Event, Identity, LinkLoss, Node, Notice, Reply, Request, RequestError,
+    Rule,
 };
 use twinvol_sim::Side;
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
@@ -84,6 +85,8 @@ pub(crate) struct Depot {
     pub(crate) now: Duration,
     pub(crate) link: u64,
     pub(crate) reply: Option<Reply>,
+    /// Without this, an error fails the test.
+    pub(crate) refusals: Option<Vec<RequestError>>,
     pub(crate) verdicts: [Option<Rule>; 2],
     /// It has dropped a link because of a message.
     pub(crate) has_objected: [bool; 2],
@@ -105,8 +108,8 @@ impl Depot {
             Node::open(&mut disks[side], config.clone(), None, Box::new(move || rng.u64(..)))
         };
         let nodes = Side::BOTH.map(open).map(Result::unwrap);
-        let (now, link, reply, verdicts, has_objected) = Default::default();
-        let mut depot = Depot { disks, nodes, now, link, reply, verdicts, has_objected };
+        let (now, link, reply, refusals, verdicts, has_objected) = Default::default();
+        let mut depot = Depot { disks, nodes, now, link, reply, refusals, verdicts, has_objected };
         depot.run(&mut |_, _| None);
         depot
     }
@@ -174,7 +177,10 @@ impl Depot {
                 },
                 Effect::SaveMemo { id, .. } => (side, Event::MemoSaved(id)),
                 Effect::Reply { result, .. } => {
-                    self.reply = Some(result.unwrap());
+                    match (result, &mut self.refusals) {
+                        (Err(error), Some(refusals)) => refusals.push(error),
+                        (result, _) => self.reply = Some(result.unwrap()),
+                    }
                     continue;
                 }
                 Effect::Notice(Notice::Judged { rule }) => {

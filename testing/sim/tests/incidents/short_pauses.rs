@@ -120,15 +120,66 @@ fn a_write_gives_way_after_a_short_pause_in_a_resync() {
     pair.split_writing(A, &Vec::from_iter(2..32), &[]);
     pair.limit_resync(Some(8 << 10));
     pair.heal_until(State::Resyncing);
+    use_up_patience(&mut pair, 240, 50);
+    is_overtaken_in_a_short_pause(pair);
+}
+
+fn use_up_patience(pair: &mut Pair, stall_millis: u64, millis_between: u64) {
     for _ in 0..4 {
         pair.pause(B, true);
         let sale = pair.begin_write(A, 0);
-        pair.run_for(millis(240));
+        pair.run_for(millis(stall_millis));
         pair.pause(B, false);
         pair.wait_for(sale).unwrap();
-        pair.run_for(millis(50));
+        pair.run_for(millis(millis_between));
     }
+}
+
+/// Q380. Its last lease must not be from before the stalls.
+#[test]
+fn a_write_gives_way_after_a_few_stalls_although_heartbeats_are_rare() {
+    for phase in 0..10 {
+        let mut setup = shared(1);
+        (setup.config.patience, setup.config.peer_patience) = (millis(700), millis(1000));
+        setup.config.link_timeout = millis(10_000);
+        let mut pair = Pair::level_with(setup);
+        pair.write(A, 0);
+        pair.run_for(millis(6000 + phase * 140));
+        use_up_patience(&mut pair, 220, 10);
+        is_overtaken_in_a_short_pause(pair);
+    }
+}
+
+/// Q381.
+#[test]
+fn a_write_gives_way_if_the_peer_becomes_the_only_writer_in_the_pause() {
+    let mut setup = shared(1);
+    (setup.config.patience, setup.config.peer_patience) = (millis(30), millis(100));
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &Vec::from_iter(2..32), &[]);
+    pair.limit_resync(Some(4 << 10));
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 0);
+    pair.run_for(millis(2500));
+    assert_eq!(pair.status(B).state, State::Resyncing);
     is_overtaken_in_a_short_pause(pair);
+}
+
+/// Q381.
+#[test]
+fn a_write_gives_way_after_a_pause_in_a_meeting_with_long_timeouts_although_both_nodes_write() {
+    let mut setup = shared(1);
+    (setup.config.patience, setup.config.link_timeout) = (millis(0), millis(10_000));
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &[2], &[]);
+    pair.heal_link();
+    until_notice(&mut pair, B, |it| matches!(it, Notice::Judged { .. }));
+    pair.pause(B, true);
+    let older = pair.begin_write(B, 1);
+    let newer = pair.write(A, 1);
+    pair.run_for(millis(500));
+    pair.pause(B, false);
+    gives_way(&mut pair, older, newer);
 }
 
 /// Q360.
