@@ -260,6 +260,25 @@ fn a_write_waits_for_its_client_if_the_peer_has_discarded_its_hole_in_a_cut() {
     }
 }
 
+/// Neither the leader's hello nor its marks name that block.
+#[test]
+fn a_write_waits_for_its_client_if_the_peer_has_discarded_its_hole_just_before_the_feed() {
+    let mut pair = Pair::level(1);
+    pair.split_writing(A, &[1, 2, 3], &[]);
+    pair.set_link_latency(millis(10));
+    pair.heal_link();
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    pair.block_towards(A, true);
+    strand(pair, B, |pair| {
+        let cells = pair.layout().block(BLOCK);
+        let discard = pair.start_discard(A, cells);
+        pair.wait_for(discard).unwrap();
+        pair.block_towards(A, false);
+        pair.heal_until(State::Connected);
+        pair.read(A, BLOCK)
+    });
+}
+
 /// K23. The leader has the newer write first, and the follower has yet to hear of it.
 #[test]
 fn a_dead_clients_write_yields_to_one_made_on_the_other_node_a_moment_after_its_death() {
