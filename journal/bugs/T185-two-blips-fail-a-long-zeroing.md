@@ -23,6 +23,13 @@ None.
 
 To leave it to the leader's dates worked, but caused [T187](T187-an-age-from-a-clock-that-stood-still.md).
 
+At its switch, the follower could narrow those three times to the blocks that have changed, and judge its waiting writes again. That needs no clock, but it is unsafe (`experiments/narrow-at-the-switch.patch`).
+Marks name the blocks that have changed, and not those that were written. A hole that the leader discards between its hello and its feed is in neither, and a dead client's write then landed on it:
+`a_write_waits_for_its_client_if_the_peer_has_discarded_its_hole_just_before_the_feed`.
+
+The patch did not mend this bug's test either. A write that is under way asks its client at the meeting, before any switch could narrow anything, and a guest has no switch.
+A fix needs the leader to name all that it has written, discards included, when its feed starts, and the follower to put its questions off until then.
+
 ## Test
 
 `a_followers_write_needs_no_sign_of_life_for_a_blip` is expected to fail.
