@@ -39,6 +39,8 @@ pub(super) struct Task {
     file: File,
     units: BlockSet,
     steps: VecDeque<Op>,
+    /// The release that follows if this growth is refused.
+    undo: Option<Box<Task>>,
 }
 
 /// The bytes of some units, as offsets and lengths of at most so many blocks.
@@ -76,7 +78,10 @@ impl Task {
             Op::Write { file, offset, parts: zeros(blocks).collect() }
         }));
         steps.push_back(Op::Sync { file });
-        Task { kind: Kind::Growth { is_least }, file, units, steps }
+        // The map or its twin may get a step that the other is refused. No pool could use that room.
+        let undo = (file == File::Map && !is_least && !units.is_empty())
+            .then(|| Box::new(Task::release(file, units.clone(), (0, false), geometry)));
+        Task { kind: Kind::Growth { is_least }, file, units, steps, undo }
     }
 
     /// A refused punch may have been made in part. So if it `is_careful`, it begins with one unit, and
@@ -99,7 +104,7 @@ impl Task {
             is_intact: is_careful,
             unit_bytes: crate::offset_of(geometry.unit_blocks(file)),
         };
-        Task { kind, file, units, steps }
+        Task { kind, file, units, steps, undo: None }
     }
 }
 
@@ -218,6 +223,7 @@ impl Pool {
                 file,
                 units: BlockSet::new(),
                 steps,
+                undo: None,
             });
         }
         if self.next_step(commits).is_some_and(|due| now >= due)
@@ -261,7 +267,10 @@ impl Pool {
             Kind::Growth { is_least: true } => {
                 (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true)
             }
-            Kind::Growth { is_least: false } => self.be_cautious(now),
+            Kind::Growth { is_least: false } => {
+                self.be_cautious(now);
+                self.tasks.extend(task.undo.filter(|_| self.can_punch).map(|it| *it));
+            }
             Kind::Release { is_intact, unit_bytes, .. } => {
                 self.punch_pause = (2 * self.punch_pause).max(PUNCH_AGAIN_AFTER);
                 (self.can_punch, self.next_punch) = (false, now + self.punch_pause);

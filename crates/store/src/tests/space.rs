@@ -292,3 +292,26 @@ fn idle_slots_give_way_to_a_map_that_has_no_room() {
     let idle = rig.store.contents.free.slots();
     assert!(idle < 100, "it refuses a write after {blocks}, with {idle} idle slots");
 }
+
+/// Q333. Only one of the map and its twin may get a step, or only a part of it.
+#[test]
+fn the_map_keeps_nothing_of_a_step_that_it_was_refused_and_did_not_need() {
+    for room in (100..400).step_by(7) {
+        let mut rig = Rig::new(1000, Tuning::tiny());
+        rig.disk.capacity = Some(rig.disk.allocated() + room);
+        let mut blocks = 0;
+        while rig.has_room(1) {
+            rig.write([(blocks, 1)]);
+            blocks += 1;
+        }
+        rig.pass(Duration::from_secs(2));
+        if !rig.store.space.is_refused(File::Map) {
+            let contents = &rig.store.contents;
+            let cell = u64::from(contents.geometry().cell_blocks);
+            let most = [File::Map, File::MapTwin].map(|it| rig.disk.image(it).allocated.len());
+            // Such a step has at least four cells. Of a smaller one that it needed, it keeps what it got.
+            let with_step = (contents.reserved[File::Map].len() + 4) * cell;
+            assert!(most.iter().all(|&it| it < with_step), "{room}: {most:?} of {with_step}");
+        }
+    }
+}
