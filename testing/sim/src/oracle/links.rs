@@ -36,6 +36,8 @@ pub(crate) struct Sight<'a> {
     /// No fault has been in force for longer than any link timeout.
     pub(crate) calm: bool,
     pub(crate) disk_is_sound: bool,
+    /// The next blocks from the peer may not fit beside the reserve.
+    pub(crate) is_at_reserve: bool,
     /// The other process has not run for longer than the link timeout.
     pub(crate) peer_is_frozen: bool,
     pub(crate) now: Duration,

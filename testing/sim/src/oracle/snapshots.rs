@@ -107,7 +107,13 @@ impl Oracle {
             }
             let was_held = self.snapshots.listed(side, it.id).is_some_and(|it| !it.given_up);
             let was_full = self.nodes[side].full.since(self.snapshots.taken[&it.id].made);
-            lesser!(!(it.given_up && was_held) || was_full, "{side} gives up a snapshot with room");
+            // A fetch in a divergence stops at the reserve, so it runs out of room on a disk that refuses nothing.
+            let lacks_room =
+                was_full || (sight.is_at_reserve && sight.node.state() == State::Diverged);
+            lesser!(
+                !(it.given_up && was_held) || lacks_room,
+                "{side} gives up a snapshot with room"
+            );
         }
         let watched = &mut self.snapshots.nodes[side];
         watched.listed = listed;

@@ -12,6 +12,8 @@ pub(super) struct Space {
     measured_at: Option<Duration>,
     /// The last measurement showed a limit, so the node may find its disk full without filling it.
     pub(super) showed_limit: bool,
+    /// What the store's blocks could take in all, by that measurement.
+    capacity_bytes: u64,
 }
 
 impl World {
@@ -29,6 +31,19 @@ impl World {
         machine.space.showed_limit = machine.disk.room_pages().is_some();
         let available_bytes =
             machine.disk.room_pages().map_or(1 << 60, |pages| (pages * BLOCK_BYTES) as u64);
+        let taken = machine.node.as_ref().map_or(0, |it| it.used_bytes() + it.spare_bytes());
+        machine.space.capacity_bytes = available_bytes + taken;
         Some(Event::Space { available_bytes, reserve_bytes })
+    }
+
+    /// Whether one batch of a fetch would reach into the reserve.
+    pub(super) fn is_at_reserve(&self, side: Side) -> bool {
+        let (machine, setup) = (&self.machines[side], &self.setup);
+        let (Some(node), Some(reserve)) = (&machine.node, setup.reserve_blocks) else {
+            return false;
+        };
+        let batch = (setup.layout.blocks.len() as u64).min(setup.config.resync_batch_blocks as u64);
+        let needed = node.used_bytes() + (batch + u64::from(reserve)) * BLOCK_BYTES as u64;
+        machine.space.showed_limit && needed > machine.space.capacity_bytes
     }
 }
