@@ -69,7 +69,10 @@ impl Versions {
         if !fits && self.is_room_coming() {
             return Room::Later;
         }
-        if fits && let room @ (Room::Yes | Room::Later) = self.log.store_mut().room(blocks) {
+        // With no reserve to stop the fetch, this node must still be able to write.
+        let leaves_slots = beside_reserve && blocks > 0 && self.space.reserve_bytes == 0;
+        let slots = blocks + if leaves_slots { self.log.store().slots_to_leave() } else { 0 };
+        if fits && let room @ (Room::Yes | Room::Later) = self.log.store_mut().room(slots) {
             return room;
         }
         // The last one's room must have come back first, or they would all go. A store that says "no" has seen to that.
