@@ -61,3 +61,17 @@ Independent testers had these from reading alone.
 - At the reserve itself, a fetch waits for any dropped version, so backups that keep ending could put off the giving up of a snapshot. The cut's base may go while the sweep is still freeing room.
 - A late write could slip through if the peer's disk stalls before it hears of a shorter patience.
 - In the simulator, `a_distant_link_is_left_only_if_it_holds_sales_back` fails with the short patience and `TWINVOL_SIM_SHIFT` at 1, 3 or 8. Two packets in a row are then delayed. It was seen, and not judged.
+
+## After the work at the limits
+
+From independent testers. None has been traced.
+
+- When a follower's deep TCP queues went silent, the leader's writes waited 3.0 s in 2 of 19 runs, against 1.5 s. Before [Q93](bugs/Q93-deep-tcp-queues-get-eio.md)'s fix it was 0 of 14.
+- Under a CPU quota, two of 25 rounds gave EIO to throttled writers, and one stayed apart.
+- After a kill under overload, a start took 5 to 14 s on disks of 2 ms (829a8b69: 20 s). A 2 GiB volume's log then reached 22 GiB (829a8b69: 9).
+- On disks just over twice the volume, a base went and the fetch still did not fit. On slightly larger ones, the pair met up to 141 times in one fetch, or stayed full in 2 of 18 runs.
+- One write of 2.4 MB waited 19 s beside a nearly full disk.
+- With data and memo on one frozen disk, a write was unanswered after 12 s.
+- By reading, `holes_handed_over` may carry an inexact count into a meeting with less room.
+- Beside 829a8b69's daemon, one writer left 14 backups pinned.
+- Most incidents run with a patience of 30 ms. One that kills the only writer, and expects its peer not to say that it was down, [fails in a hiccup](changed-tests/0.4.0-killed-in-a-hiccup.md).

@@ -1,6 +1,6 @@
 # Q260: A nightly job stops at a former seller
 
-Status: fixed
+Status: fixed for an exclusive volume
 Found by: a review of the limits in the guarantees.
 
 ## How it showed
@@ -26,6 +26,11 @@ The job then goes on to `b`, which replaces no file. So it fails, and `a`'s sale
 ## Cost
 
 The job also fails if nobody has taken over, until a client writes again or the nodes meet. A job that pipes both nodes' exports to one name empties the first image as it tries the second, and fails too.
+
+## What is left
+
+An independent tester showed that on a shared volume, the node that wrote last before the cut still exits 0 after its client has left and the other has sold.
+The manual promises that node's backups in a cut, and a shared volume's clients come and go. No fix was built, and no expected failure.
 
 ## What no node can tell
 

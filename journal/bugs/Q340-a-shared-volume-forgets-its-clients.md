@@ -16,6 +16,10 @@ A shared volume remembered no client, so the process passed for a new one.
 It remembers processes just as a volume with `auto` does before it has a layout, and marks each one that another program's write has left behind. The mark bars nobody while the volume is shared.
 Tickets stay as they were: one that has been used on a shared volume is void afterwards.
 
+## What is left
+
+An earlier release remembered no client of a shared volume. So a process that was last there before the upgrade still passes for a new one, as an independent tester showed. No fix was built.
+
 ## Cost
 
 As with `auto`, a process's opening saves the memo, and its first read waits for that. A write looks through the remembered clients, and each writing process takes one more descriptor. No format changes.

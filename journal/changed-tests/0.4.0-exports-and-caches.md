@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: a former seller's export, and a snapshot of the memo
 
-Not yet checked independently.
+An independent tester found each outdated, and its replacement sound. `in_a_cut_a_shared_volume` still demands the exit status of Q260's open case.
 
 | Test | Change |
 |---|---|

@@ -1,6 +1,6 @@
 # A contested write may fail in a long stall
 
-Not yet checked independently.
+An independent tester agreed that the old test was wrong, and noted that one line of the log can serve for several failed writes.
 
 `tcp_clients_that_all_write_one_block_starve_no_bystander_after_short_stalls` failed once in CI. A write got EIO, and its node logged that it had stood still.
 

@@ -146,7 +146,8 @@ fn an_incremental_backup_of_the_largest_volumes_takes_room_only_by_its_changes()
 
 #[test]
 fn what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_disk() {
-    let mut pair = small().cuttable().start();
+    // With the short patience, a hiccup of 23 ms as the writer is killed rightly gives a loss report.
+    let mut pair = small().cuttable().config("patience = '700ms'").start();
     let mut record = Record::written(&pair.a, 0..100);
     shell(&pair, &pair.b, "tv snapshot night").ok();
     pair.separate();
