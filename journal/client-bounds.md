@@ -53,3 +53,22 @@ Before, the first load alone got the daemon killed under 256 MiB. The first atte
 
 **What stands in the way of 128 MiB.** Two whole requests of 32 MiB, the reserves, up to 32 MiB of spare disk buffers, and about 30 MiB that the allocator has yet to give back.
 It would take long writes that are passed on in pieces as they arrive. That needs a date and a sign of life for each piece.
+
+## Since Q321 and Q322: a pool for the slow
+
+**Problem.** The small pools were a wrong guess for clients on narrow links. A pool drains at the pace of those who fill it, so one such client made the others wait, for 60 s if its link was cut.
+
+**Choice.** Once a second, a client that moves under 32 MiB a second takes what it holds to a fourth pool, of 256 MiB, if:
+
+- over TCP, its replies wait for the link, or the same payload has been arriving since the last look; or
+- it has held over 2 MiB of either at two looks, and still moves something.
+
+It stays until 10 s after that has ended, or until it is fast. There its reads are made in pieces, and only 1 MiB ahead.
+A client that takes nothing although its link is free stays where it is, and is closed if another starves. So a deaf crowd gains no memory.
+
+**Rejected without a trial.**
+
+- Closing a client whose link is silent. A backup must outlast a short cut.
+- Letting a client that holds nothing pass the pool's size. Eight writes of 32 MiB would take 256 MiB again.
+
+**Cost.** Memory: 1 MiB for each slow reader's connection, or its one request if that cannot be cut, and each slow writer's payload. Others can still wait about 2 s for a client that has just become slow.

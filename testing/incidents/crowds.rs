@@ -40,6 +40,57 @@ for backup, cookie, buffer in reads:
     assert!(!pair.a.log().contains("it has stalled"));
 }
 
+/// Opens the volume, and sends all of a write at offset 0 but its last byte.
+fn begin_write(socket: &mut (impl Read + Write), data: &[u8]) {
+    socket.read_exact(&mut [0; 18]).unwrap();
+    socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
+    socket.read_exact(&mut [0; 10]).unwrap();
+    socket.write_all(&header(1, data.len())).unwrap();
+    socket.write_all(&data[..data.len() - 1]).unwrap();
+}
+
+fn header(command: u8, length: usize) -> Vec<u8> {
+    let length = u32::try_from(length).unwrap().to_be_bytes();
+    [&[0x25, 0x60, 0x95, 0x13, 0, 0, 0, command][..], &[0; 16], &length].concat()
+}
+
+/// Q320. More writes come between its first byte and its last than a node remembers as a rule.
+#[test]
+fn a_write_that_took_long_to_arrive_is_carried_out_after_a_clean_disconnect() {
+    let pair = depot().start();
+    for (byte, node) in (1..).zip(pair.nodes()) {
+        let Stream::Unix(mut socket) = node.dial(&node.settings.nbd, PATIENCE).unwrap() else {
+            panic!("it is a Unix socket")
+        };
+        let data = vec![byte; 8 << 20];
+        begin_write(&mut socket, &data);
+        let script = "
+for at in range(6000): h.aio_pwrite(bytes(4096), (16 << 20) + at * 4096)
+while h.aio_in_flight(): h.poll(-1)";
+        nbdsh(&node.uri(), &[], script);
+        socket.write_all(&[vec![byte], header(2, 0)].concat()).unwrap();
+        drop(socket);
+        wait_until("the write is there", || node.reader().read(0, 8 << 20).unwrap() == data);
+    }
+}
+
+/// Q322. To the node, this is a write over a link that is narrow, or cut for a while.
+#[test]
+fn an_upload_that_takes_its_time_holds_up_no_other_and_is_not_closed() {
+    let (pair, data) = (depot().nbd_over_tcp().start(), vec![7; 32 << 20]);
+    let Stream::Tcp(mut socket) = pair.a.dial(&pair.a.settings.nbd, PATIENCE).unwrap() else {
+        panic!("it is a TCP socket")
+    };
+    begin_write(&mut socket, &data);
+    let mut other = pair.a.client();
+    other.set_timeout(PATIENCE).unwrap();
+    other.write(32 * MIB, &data).unwrap();
+    let mut reply = [1; 16];
+    let ended = socket.write_all(&data[..1]).and_then(|()| socket.read_exact(&mut reply));
+    ended.expect("it stays connected");
+    assert_eq!(reply[4..8], [0; 4], "its write has no error");
+}
+
 /// Q97.
 #[test]
 fn large_writes_and_a_crowd_that_takes_no_replies_stay_within_the_stated_memory() {

@@ -139,10 +139,6 @@ impl<T> Admission<T> {
         None
     }
 
-    pub(super) fn holds_writes(&self) -> bool {
-        !self.long_writes.0.is_empty()
-    }
-
     /// Those of this turn.
     pub(super) fn take_reads(&mut self, now: Duration, taken: &mut Vec<T>) {
         let (mut spent, mut last) = (0, None);

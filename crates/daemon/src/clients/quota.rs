@@ -1,7 +1,8 @@
 //! Bounds on what clients can make the daemon hold.
 //!
 //! A client at a bound is not read from until replies have drained, so it waits and loses nothing.
-//! Each connection draws on one [`Pool`], so no writer waits for what a backup has yet to take.
+//! Each connection draws on one [`Pool`], so no writer waits for what a backup has yet to take, and nobody
+//! on a fast link for a slow one.
 //!
 //! Within a pool, a client that holds little has a reserve to draw on. The others wait in order: what they
 //! need is set aside as it drains. Otherwise small requests would take it all before a large one fitted.
@@ -27,10 +28,12 @@ pub(super) enum Pool {
     Readers,
     /// Those that have written, and the holder of an exclusive volume.
     Writers,
+    /// Readers and writers whose memory drains at the pace of a narrow link, or not at all while it is cut.
+    Slow,
 }
 
 struct Limits {
-    /// For all together. A request of over half of it may go up to `MOST_BYTES`.
+    /// For all together. A request of over half of it may go up to `MOST_BYTES`, if that is more.
     shared_bytes: usize,
     /// A client that holds no more than this draws on the reserve first.
     modest: Load,
@@ -58,6 +61,7 @@ impl Pool {
             Pool::Handshakes => (2 << 20, 16 << 10, 1 << 20),
             Pool::Readers => (12 << 20, READ_PIECE_BYTES as usize + 4096, 4 << 20),
             Pool::Writers => (MOST_BYTES, 2 << 20, 8 << 20),
+            Pool::Slow => (256 << 20, 2 << 20, 8 << 20),
         };
         let modest = Load { requests: 32, bytes: modest_bytes };
         Limits { shared_bytes, modest, reserve: Load { requests: 2048, bytes: reserve_bytes } }
@@ -79,7 +83,7 @@ impl Holding {
 
 #[derive(Default)]
 pub(super) struct Quota {
-    accounts: [Account; 3],
+    accounts: [Account; 4],
     /// Requests that have outlived their clients. They count against readers and writers.
     orphans: Load,
     last_requests_bytes: usize,
@@ -109,7 +113,7 @@ impl Quota {
             self.leave_queue(client, pool);
             return false;
         }
-        let most = Load { requests: SHARED_REQUESTS, bytes: MOST_BYTES };
+        let most = Load { requests: SHARED_REQUESTS, bytes: MOST_BYTES.max(shared_bytes) };
         let shared =
             if more.bytes > shared_bytes / 2 { most } else { Load { bytes: shared_bytes, ..most } };
         let orphans = if pool == Pool::Handshakes { Load::NONE } else { self.orphans };
@@ -138,10 +142,10 @@ impl Quota {
         }
     }
 
-    /// Whether a reader may take all that it holds over to the writers.
-    pub(super) fn writers_have_room_for(&self, load: Load) -> bool {
-        let Limits { shared_bytes, reserve, .. } = Pool::Writers.limits();
-        let total = self.accounts[Pool::Writers as usize].total;
+    /// Whether a client may take all that it holds over to that pool.
+    pub(super) fn has_room_for(&self, pool: Pool, load: Load) -> bool {
+        let Limits { shared_bytes, reserve, .. } = pool.limits();
+        let total = self.accounts[pool as usize].total;
         load.bytes <= LEAST.bytes || total.bytes + load.bytes <= shared_bytes + reserve.bytes
     }
 

@@ -181,6 +181,47 @@ fn a_reader_makes_progress_however_slowly_it_takes_its_replies() {
     }
 }
 
+/// Q320.
+#[test]
+fn a_write_that_waits_for_the_quota_counts_as_held_back() {
+    let (mut scene, mut socket) = Scene::new();
+    socket.write_all(&request(WRITE, b"sale").repeat(1500)).unwrap();
+    let sent = scene.origin.elapsed();
+    while !scene.client.is_waiting() {
+        scene.turn();
+    }
+    assert!(scene.client.unpassed_from().unwrap() <= sent);
+}
+
+/// Q321. It has written, so its replies lie in the writers' pool.
+#[test]
+fn replies_that_are_taken_slowly_keep_no_other_write_waiting() {
+    let (mut scene, mut socket) = Scene::new();
+    let mut read = request(0, &[]);
+    read[24..].copy_from_slice(&(1_u32 << 20).to_be_bytes());
+    socket.write_all(&[request(WRITE, b"sale"), read.repeat(30)].concat()).unwrap();
+    scene.look();
+    let Scene { client, node, quota, .. } = &mut scene;
+    let mut parsed = Vec::new();
+    client
+        .receive(Duration::ZERO, Turn::Full, node, quota, &mut [0; 1024], |it| parsed.push(it))
+        .unwrap();
+    client.submitted = Load::NONE;
+    for read in parsed.into_iter().skip(1) {
+        client.nbd.reply_read(read.request.reply_to, vec![vec![7; 1 << 20].into()]);
+    }
+    let other = quota::Holding { pool: quota::Pool::Writers, load: Load::NONE };
+    for (second, fits) in (1..).zip([false, true]) {
+        let now = Duration::from_secs(second);
+        scene.look();
+        scene.client.send(now, &mut scene.quota).unwrap();
+        assert!(socket.read(&mut vec![0; 1 << 20]).unwrap() > 0);
+        scene.client.choose_pool(now, &mut scene.quota);
+        scene.client.tidy(now, &mut scene.quota);
+        assert_eq!(scene.quota.allows(2, other, Load::request(16 << 20)), fits);
+    }
+}
+
 #[test]
 fn a_client_whose_input_ends_has_gone_unless_it_asked_to_disconnect() {
     let decoy = request(DISC, &[]);

@@ -221,8 +221,12 @@ impl Writes {
     }
 
     /// See [`crate::Node::driver_holds_back`].
-    pub(crate) fn driver_holds_back(&mut self, sent_after: Option<Duration>) {
+    pub(crate) fn driver_holds_back(&mut self, sent_after: Duration) {
         self.dating.unseen.hold_back(sent_after);
+    }
+
+    pub(crate) fn asks_what_is_held_back(&self) -> bool {
+        self.dating.unseen.is_due_for_review()
     }
 
     pub(crate) fn link_read(&mut self, now: Duration, by: Duration) {
@@ -230,7 +234,7 @@ impl Writes {
         let Writes { dating, queue, parked, forwarded, applied, .. } = self;
         let unapplied = queue.iter().chain(parked.values()).chain(forwarded.values());
         let writes = unapplied.chain(applied.iter().filter_map(|it| it.write.as_ref()));
-        dating.unseen.keep_for(now, writes.filter_map(|it| Some(it.caller()?.sent_after)));
+        dating.unseen.keep_for(writes.filter_map(|it| Some(it.caller()?.sent_after)));
         self.dating.clocks.link_read(by);
         let new = self.queue.iter_mut().rev().take_while(|it| it.vetting.arrived_by.is_none());
         new.for_each(|write| write.vetting.arrived_by = Some(by));

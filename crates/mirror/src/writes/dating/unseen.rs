@@ -22,6 +22,8 @@ use crate::origin::Caller;
 const RECENT_WRITES: usize = 4096;
 /// As many are kept for the sake of a write that has yet to be judged. That is 17 s of a depot's peak.
 const MOST_WRITES: usize = 1 << 18;
+/// After so many more, it is worked out anew how many are needed.
+const WRITES_PER_REVIEW: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Unseen {
@@ -32,10 +34,11 @@ pub(super) struct Unseen {
     recent_blocks: VecDeque<Range<u32>>,
     /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
-    /// How early a write may have been sent that the driver holds back, and when it last held any.
+    /// How early a write may have been sent that the driver has yet to pass on. It awaits the next review.
     held_back_from: Option<Duration>,
-    held_back_at: Duration,
-    /// The same of all such writes, until they are finished.
+    /// How many writes had got their places when the driver last said that.
+    reviewed: u64,
+    /// How early any unfinished write may have been sent.
     needed_from: Option<Duration>,
     /// All that the peer has sent was read by then, which may be long after the turn's time.
     link_read_by: Duration,
@@ -183,23 +186,26 @@ impl Unseen {
         }
     }
 
-    pub(super) fn hold_back(&mut self, sent_after: Option<Duration>) {
-        self.held_back_from = sent_after;
+    pub(super) fn hold_back(&mut self, sent_after: Duration) {
+        (self.held_back_from, self.reviewed) = (Some(sent_after), self.count_placed());
+    }
+
+    pub(super) fn is_due_for_review(&self) -> bool {
+        self.count_placed() >= self.reviewed + WRITES_PER_REVIEW
+    }
+
+    fn count_placed(&self) -> u64 {
+        self.forgotten.0 + self.recent.len() as u64
     }
 
     /// Before each turn's writes. `unfinished` gives the dates of those that the node has.
-    pub(super) fn keep_for(&mut self, now: Duration, unfinished: impl Iterator<Item = Duration>) {
-        if self.held_back_from.is_some() {
-            self.held_back_at = now;
-        } else if self.needed_from.is_none() {
-            return;
-        }
-        let held_back = unfinished.filter(|&sent_after| sent_after <= self.held_back_at);
-        self.needed_from = held_back.chain(self.held_back_from).min();
+    pub(super) fn keep_for(&mut self, unfinished: impl Iterator<Item = Duration>) {
+        let Some(held_back_from) = self.held_back_from.take() else { return };
+        self.needed_from = Some(unfinished.fold(held_back_from, Duration::min));
         self.forget_down_to(RECENT_WRITES);
-        if self.needed_from.is_none() {
-            self.recent.shrink_to(RECENT_WRITES);
-            self.recent_blocks.shrink_to(RECENT_WRITES);
+        if self.recent.len() <= RECENT_WRITES {
+            self.recent.shrink_to(2 * RECENT_WRITES);
+            self.recent_blocks.shrink_to(2 * RECENT_WRITES);
         }
     }
 
@@ -255,15 +261,15 @@ impl Unseen {
             return Rivals::None;
         };
         let (forgotten, forgotten_time) = self.forgotten;
-        let placed = forgotten + self.recent.len() as u64;
+        if forgotten > it.cleared && forgotten_time >= from {
+            return Rivals::Any;
+        }
         let cleared = usize::try_from(it.cleared.saturating_sub(forgotten)).expect("they are few");
         let mut rivals = (self.writers_since(from, blocks, cleared))
             .filter(|&other| other != Writer::Client(caller.client))
             .peekable();
-        if forgotten > it.cleared && forgotten_time >= from {
-            Rivals::Any
-        } else if rivals.peek().is_none() {
-            it.cleared = placed;
+        if rivals.peek().is_none() {
+            it.cleared = self.count_placed();
             Rivals::None
         } else if rivals.all(|other| other == Writer::Leader) {
             Rivals::Leaders
@@ -342,16 +348,17 @@ mod tests {
     #[test]
     fn a_write_that_the_driver_held_back_has_only_the_rivals_of_its_own_blocks() {
         let (mut unseen, new) = (Unseen::default(), Vetting::default());
-        unseen.hold_back(Some(CALLER.sent_after));
-        unseen.keep_for(at(200), [].into_iter());
+        unseen.hold_back(CALLER.sent_after);
+        unseen.keep_for([].into_iter());
         (0..50_000).for_each(|block| unseen.placed(at(200), Some(2), block..block + 1, &new));
         unseen.parts(CALLER.client);
-        unseen.hold_back(None);
-        unseen.keep_for(at(300), [CALLER.sent_after].into_iter());
+        unseen.hold_back(at(300));
+        unseen.keep_for([CALLER.sent_after].into_iter());
         unseen.placed(at(300), Some(2), 9..10, &new);
         assert_eq!(unseen.rivals(CALLER, &(60_000..60_256), &mut { new }), Rivals::None);
         assert_eq!(unseen.rivals(CALLER, &(0..1), &mut { new }), Rivals::Any);
-        unseen.keep_for(at(200), [].into_iter());
+        unseen.hold_back(at(400));
+        unseen.keep_for([].into_iter());
         assert_eq!(unseen.recent.len(), RECENT_WRITES);
     }
 
