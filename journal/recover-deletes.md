@@ -52,7 +52,7 @@ They were first kept in a map, which [grew with the purge](bugs/Q304-a-purge-tha
 ## The cost
 
 - If both sides have sold with one series of numbers, or the application logs to the volume, all the loser's deletes are conflicts. The operator enters the voids by hand, and a purge is left to its next run.
-- So are [many updates](recover-updates.md#the-cost).
+- So are [some updates](recover-updates.md#the-cost).
 - An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no parent and no rare value with the row that it replaces, such as its JSON in an archive.
 - If sales have a foreign key to their till or their fare, one void that waits makes conflicts of all the new sales that share it.
 - If a delete waits, up to three more passes over the changes, one over the rows, a sort, and 40 MiB beside the sorter's. The time was not measured.

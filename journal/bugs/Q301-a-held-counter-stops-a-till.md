@@ -16,7 +16,7 @@ The loser had numbered its tickets from a row of `counters`, and had written a l
 An update goes in if it raises a whole number, in a table that gained and lost no row while another gained some, and:
 
 - nothing else in its row has changed, it rose by at most twice the count of new rows, and not all of three or more rows rose alike; or
-- the table has at most 256 rows, and each of its updates has passed a run of numbers in the new rows' unique values. Then a time or a total may have changed too.
+- the table has at most 256 rows, and the update has passed a run of numbers in the new rows' unique values, or [ends one that began again](Q314-a-days-counter-waits.md). Then a time or a total may have changed too.
 
 At first any one number that rose was enough. A sale's total then went in while its lines waited, and the next day's sales could pass for counters.
 

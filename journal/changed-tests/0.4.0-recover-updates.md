@@ -1,14 +1,29 @@
 # Tests that changed with Q302 and the rest of Q26
 
-Not yet checked independently. Each demanded SQL that [is now held back](../recover-updates.md).
+An independent tester checked the changes that came with Q302, and found each old test outdated or wrong, and its replacement as strict.
+It noted two losses: the drill no longer applied the update of a PostgreSQL booking beside a conflict, and the refund test demanded that correct refunds wait.
 
 | Test | Change | Why |
 |---|---|---|
-| `postgres_lists_what_the_loser_did_and_applies_it_once`, `postgres_sql_neither_applies_twice_nor_…` | The key of `sales`, and of `seats`, has a sequence. The assertions are the same | Their updates go in beside conflicts, which now takes a sequence |
-| `an_r_tree_follows_the_rows_that_its_triggers_put_there`, and the second half of `an_index_that_the_application_fills_…` | The base has one more row, which stays. The R-tree must have it too | The loser changed every row, so nothing showed that an update was of the same row |
 | `a_void_goes_in_if_all_else_does_and_…` | The update that both sides made is gone | It demanded a delete beside `same_on_winner`, which is Q302. `a_sale_that_the_loser_added_to_a_total_…` demands the opposite |
-| `a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid` | The line of sale 19, which the winner updated, must be `key_maybe_reused`. A new line of sale 18 must go in | It demanded trust in a number that is not the highest |
-| `a_refund_goes_in_with_the_update_of_its_sale_or_waits_with_it` | The first 15 refunds must go in with `AUTOINCREMENT`, and wait with their updates without it | The same |
 | `a_purge_that_waits_is_not_kept_in_memory` | It reads its peak through a function that another test shares | No check differs |
-| The database drill's expected lists | In PostgreSQL each updated row is a suspect, and not only the last ones. SQLite's are as before | Its keys have no sequence. The lists are still compared exactly, and no fault or workload differs |
 | The four tests of Q302, and `…_gave_the_same_name` | They must pass. The last also runs on PostgreSQL | They were expected to fail |
+
+## Restored with Q313
+
+These had changed too, and are again as they were before Q302, which undoes both losses:
+
+- the database drill's expected lists;
+- `a_refund_goes_in_with_the_update_of_its_sale_or_waits_with_it`;
+- `a_payment_is_not_booked_on_a_sale_that_took_its_sales_rowid`;
+- `postgres_lists_what_the_loser_did_and_applies_it_once` and `postgres_sql_neither_applies_twice_nor_…`;
+- `an_r_tree_follows_the_rows_that_its_triggers_put_there` and `an_index_that_the_application_fills_…`.
+
+## Changed with Q313
+
+Not yet checked independently. Both came with Q302, and show the part of that fix that [was undone](../bugs/Q313-sold-seats-stay-free.md).
+
+| Test | Change |
+|---|---|
+| `a_payment_is_not_booked_on_a_sale_that_took_any_key_of_an_old_one` | It is one test for each key, with the same checks. That for a number is expected to fail, and runs on SQLite only |
+| `an_exported_sale_is_not_overwritten_whatever_its_key` | It takes each key in turn, and is expected to fail |

@@ -1,7 +1,7 @@
 //! The rows from which the loser has numbered its sales. If one waited while those went in, the next sales would fail.
 //!
-//! They are in a table that gained and lost no row while others gained some, and a whole number in each has risen.
-//! Either the table is small and each of its updates has passed a run of new unique numbers,
+//! They are in a table that gained and lost no row while others gained some, and a whole number in each has changed.
+//! Either the table is small and the update has passed a run of new unique numbers, or ends one that began again,
 //! or nothing else in the row has changed, and it has risen no further than the new rows explain.
 
 use std::collections::{BTreeMap, HashMap};
@@ -23,7 +23,17 @@ type Numbers = RangeInclusive<i64>;
 struct Update {
     number: usize,
     rises: Vec<Numbers>,
+    new_numbers: Vec<i64>,
     has_one_change: bool,
+}
+
+impl Update {
+    fn has_numbered(&self, run: &Numbers) -> bool {
+        // A counter that begins again, as on a new day, notes that in another column.
+        let began_again = !self.has_one_change && *run.start() <= 1;
+        self.rises.iter().any(|it| has_passed(it, run))
+            || (began_again && self.new_numbers.iter().any(|it| it.abs_diff(*run.end()) <= 1))
+    }
 }
 
 #[derive(Default)]
@@ -91,7 +101,13 @@ impl Counters {
             let changed = Vec::from_iter(before.iter().zip(&after).filter(|it| it.0 != it.1));
             let rise = |&(old, new): &(_, _)| Some(whole_number(old)?..=whole_number(new)?);
             let rises = changed.iter().filter_map(rise).filter(|it| !it.is_empty()).collect();
-            seen.updates.push(Update { number, rises, has_one_change: changed.len() == 1 });
+            let new_numbers = changed.iter().filter_map(|it| whole_number(it.1)).collect();
+            seen.updates.push(Update {
+                number,
+                rises,
+                new_numbers,
+                has_one_change: changed.len() == 1,
+            });
         }
     }
 
@@ -104,18 +120,17 @@ impl Counters {
         );
         let steady = tables.filter(|it| it.gained == 0 && !it.has_lost);
         for Seen { updates, rows, .. } in steady.filter(|it| it.updates.len() <= MOST_COUNTERS) {
-            let passes = |update: &Update, run| update.rises.iter().any(|it| has_passed(it, run));
-            let passed = runs.iter().filter(|run| updates.iter().any(|it| passes(it, run)));
-            let all_have_runs = *rows <= MOST_COUNTERS
-                && passed.count() >= updates.len()
-                && updates.iter().all(|it| runs.iter().any(|run| passes(it, run)));
+            let has_a_run = |it: &Update| runs.iter().any(|run| it.has_numbered(run));
+            let passed = runs.iter().filter(|run| updates.iter().any(|it| it.has_numbered(run)));
+            let runs_suffice = *rows <= MOST_COUNTERS
+                && passed.count() >= updates.iter().filter(|it| has_a_run(it)).count();
             let are_alike =
                 updates.len() >= ALIKE && updates.iter().all(|it| it.rises == updates[0].rises);
             // Half of the numbers may have been voided.
             let is_explained = |it: &Numbers| it.end().abs_diff(*it.start()) <= 2 * gained;
             let is_plain =
                 |it: &Update| it.has_one_change && it.rises.iter().any(is_explained) && !are_alike;
-            let found = updates.iter().filter(|it| all_have_runs || is_plain(it));
+            let found = updates.iter().filter(|it| (runs_suffice && has_a_run(it)) || is_plain(it));
             counters.extend(found.map(|it| it.number));
         }
         counters

@@ -11,7 +11,7 @@ use crate::change::{Changes, Conflict, Rows};
 use crate::likeness;
 use crate::lines::Lines;
 use crate::plan::{Compared, Plan};
-use crate::reuse::Doubt;
+use crate::reuse::Waits;
 use crate::scratch::Scratch;
 use crate::ties::Facts;
 
@@ -45,10 +45,10 @@ fn is_left_behind(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflic
 impl Hidden<'_> {
     /// Whether the SQL would remove a row, or may put another in its place.
     fn is_removal(&self, number: usize, rows: &Rows) -> bool {
-        let may_overwrite = match self.facts.doubts[number] {
-            Doubt::None | Doubt::Counter => false,
-            Doubt::Witnessed => self.elsewhere == Elsewhere::Gap,
-            Doubt::Open => true,
+        let may_overwrite = match self.facts.doubts[number].waits {
+            Waits::Never | Waits::ForItsCopy => false,
+            Waits::BesideAGap => self.elsewhere == Elsewhere::Gap,
+            Waits::BesideAnything => true,
         };
         rows.after.is_none()
             || (rows.before.is_some() && self.plan.tables[rows.table].may_be_remade)

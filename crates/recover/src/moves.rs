@@ -72,7 +72,7 @@ impl Moves {
         all
     }
 
-    /// The contents that leave the table if this row is deleted.
+    /// The contents that leave the table if this row is deleted or overwritten.
     pub(crate) fn departures(&self, rows: &Rows) -> impl Iterator<Item = String> {
         rows.before.iter().flat_map(|row| self.own.iter().map(|it| it.hash(row)))
     }

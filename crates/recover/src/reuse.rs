@@ -1,15 +1,15 @@
 //! Keys that a side may have given to another row.
 //!
 //! A void and a new sale with the same key look like an update. The SQL would then overwrite the first sale, or
-//! book the other side's payment for it on the second. So an updated row is a *suspect*, whatever its key, unless:
+//! book the other side's payment for it on the second. But most updates are just that, and if a seat, a stock or a
+//! counter waited while its sales went in, the till would fail. So an update waits only on one of these grounds:
 //!
-//! - its key is a UUID, or comes from a sequence that has not gone back, or
-//! - it has its old hidden rowid, below that of an unchanged row, where SQLite would have put no new row, or
-//! - the update only fills in nulls, or
-//! - that side has kept rows that refer to it, more than a new sale could repeat by chance, or
-//! - the winner has updated many rows alike, as when all prices rise.
+//! - its number is among its table's last and comes from no sequence, or its sequence has gone back;
+//! - that side has replaced nearly all of its table;
+//! - that side has removed a row that refers to it.
 //!
-//! The last two are no proof. Without them, one busy till or one price list would keep out all the loser's sales.
+//! With a text or several columns for a key, nothing shows which rows are the last. Such a row is a *suspect*
+//! if no old row refers to it: the other side must not have written for it.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -28,26 +28,79 @@ const WITNESSES: usize = 10;
 /// The different values of a column are counted up to here.
 const MOST_VARIETY: usize = 4096;
 
-/// What has a hash, in the order in which they sort.
-const WITNESS: char = 'a';
-const SUSPECT: char = 'b';
+/// A table is replaced if so many rows are updated for each one that is unchanged, which may be so by chance.
+const UPDATES_PER_KEPT_ROW: u64 = 9;
+/// Fewer rows may all be updated on any day.
+const FEWEST_REPLACED: u64 = 10;
+
+/// What has a hash, in the order in which they sort: a row that refers to a suspect, and then that suspect.
+const KEPT: char = 'a';
+const KEPT_WITH_A_FRESH_KEY: char = 'b';
+const REMOVED: char = 'c';
+const ADDED: char = 'd';
+const SUSPECT: char = 'e';
+
+/// When the loser's update gets no SQL, lest it overwrite a row that was put aside. Each includes those before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Waits {
+    #[default]
+    Never,
+    /// A copy of the old row in another table is in conflict.
+    ForItsCopy,
+    BesideAGap,
+    /// Anything that the loser wrote is left behind.
+    BesideAnything,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Grounds {
+    #[default]
+    None,
+    Number,
+    /// The rows that refer to it may have been replaced too, by equal ones.
+    Replaced,
+}
 
 /// Whether one side's update may be a delete and an insert.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Doubt {
-    None,
-    /// It is one of its table's last rows, and only rows that refer to it speak for it.
-    Witnessed,
-    /// It may be, but if it were held back, the winner would give out the loser's numbers again.
-    Counter,
-    Open,
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Doubt {
+    grounds: Grounds,
+    /// The other side must not have written for the row.
+    pub(crate) is_suspect: bool,
+    pub(crate) waits: Waits,
 }
 
 impl Doubt {
-    /// Then the other side must not have written for the row.
-    pub(crate) fn is_suspect(self) -> bool {
-        matches!(self, Doubt::Counter | Doubt::Open)
+    /// Something that is no proof speaks for the row.
+    fn ease(&mut self) {
+        self.is_suspect = false;
+        self.waits = self.waits.min(Waits::BesideAGap);
     }
+
+    fn weigh(&mut self, side: usize, children: &Children) {
+        let has_fresh_child =
+            children.has_a_fresh_one && (self.grounds, side) != (Grounds::Replaced, 0);
+        // No sale gets so many new rows, but a shift or a till does.
+        let is_busy = children.added >= WITNESSES;
+        if has_fresh_child || children.kept >= WITNESSES {
+            self.ease();
+        } else if children.has_lost_one && !is_busy {
+            (self.is_suspect, self.waits) = (true, Waits::BesideAnything);
+        } else if self.grounds == Grounds::None && (is_busy || children.kept > 0) {
+            self.ease();
+        }
+    }
+}
+
+/// The rows that refer to an updated row.
+#[derive(Default)]
+struct Children {
+    /// By the side that has updated it.
+    kept: usize,
+    has_a_fresh_one: bool,
+    has_lost_one: bool,
+    /// By either side.
+    added: usize,
 }
 
 /// Columns that name a row of `origin`, through one foreign key or several.
@@ -116,7 +169,7 @@ fn are_updates([base, sides @ ..]: [&[u8]; 3]) -> [bool; 2] {
     sides.map(|it| !base.is_empty() && !it.is_empty() && it != base)
 }
 
-/// For each column of a table, the values that the winner's updates have kept, and those that they have brought.
+/// For each column of a table, the values that one side's updates have kept, and those that they have brought.
 #[derive(Default)]
 struct Variety(Vec<[HashSet<u64>; 2]>);
 
@@ -141,56 +194,157 @@ impl Variety {
     }
 }
 
-/// What the whole of one table shows. Updated rows are numbered from 0, through all tables.
+/// What one side has done to the whole of one table. Updated rows are numbered from 0, through all tables.
 #[derive(Clone, Default)]
 struct Survey {
-    /// The first updated row above the last row that the loser has kept unchanged.
+    kept: u64,
+    updated: u64,
+    lost: u64,
+    gained: u64,
+    /// The first updated row above the last row that is unchanged.
     first_of_the_last: usize,
     /// A side's sequence stands below a key of the base. Its own value in the base says less, since a crash moves it on.
     has_gone_back: bool,
-    /// The highest hidden rowid of a row that the loser, and that the winner, has kept unchanged.
-    highest_rowids: [Option<i64>; 2],
-    /// If the winner has updated many rows alike.
+    /// The highest hidden rowid of an unchanged row. SQLite would have put no new row below that.
+    highest_rowid: Option<i64>,
+    /// If many rows are updated alike, as when all prices rise.
     kept_columns: Option<Vec<usize>>,
+    /// It has lost no row and gained few, and the other tables' new rows explain its updates, as sales do a stock's.
+    follows_others: bool,
 }
 
-/// `None` if no row is updated.
+impl Survey {
+    fn is_replaced(&self) -> bool {
+        self.updated + self.lost >= FEWEST_REPLACED
+            && self.updated >= self.kept * UPDATES_PER_KEPT_ROW
+            && !self.follows_others
+    }
+
+    /// `None` if the row is taken for the same, whatever refers to it.
+    fn doubt(
+        &self,
+        compared: &Compared<'_>,
+        update: &Update<'_>,
+        new_values: &Sieve,
+    ) -> Option<Doubt> {
+        let Update { number, side, before, after, rowid } = *update;
+        let is_kept = |&at: &usize| before[at] == after[at];
+        let lost = (0..before.len()).filter(|at| !is_kept(at) && before[*at] != Value::Null);
+        let lost = Vec::from_iter(lost.map(|at| &before[at]));
+        let sole_key = Some(&compared.key).filter(|it| it.len() == 1).map(|it| &before[it[0]]);
+        let key = sole_key.and_then(value::whole_number);
+        let is_fresh = compared.has_fresh_keys && !self.has_gone_back;
+        let is_last = number >= self.first_of_the_last;
+        let has_stayed = rowid.is_some() && rowid < self.highest_rowid;
+        let is_alike = self.kept_columns.as_ref().is_some_and(|it| it.iter().all(is_kept));
+        // A sequence that was set back, and has passed its old end again, looks as if it had only risen.
+        let is_replaced = self.is_replaced()
+            && !lost.is_empty()
+            && if side == 0 {
+                !is_alike || (is_last && !has_stayed)
+            } else {
+                !is_alike && !is_fresh
+            };
+        let grounds = if has_a_uuid(compared, before) {
+            return None;
+        } else if is_replaced {
+            Grounds::Replaced
+        } else if is_fresh || has_stayed {
+            return None;
+        } else if key.is_some() && (is_last || (self.has_gone_back && key <= compared.last_key)) {
+            Grounds::Number
+        } else if lost.is_empty() || is_alike {
+            return None;
+        } else {
+            let is_suspect = !matches!(sole_key, Some(Value::Number(_)));
+            return Some(Doubt { is_suspect, ..Doubt::default() });
+        };
+        let is_a_state = self.follows_others
+            && self.gained == 0
+            && matches!(lost[..], [old] if !new_values.may_have(hash(loosely(old))));
+        let waits = if lost.is_empty() {
+            Waits::ForItsCopy
+        } else if is_a_state {
+            Waits::BesideAGap
+        } else {
+            Waits::BesideAnything
+        };
+        let mut doubt = Doubt { grounds, is_suspect: true, waits };
+        if is_alike && !is_replaced {
+            doubt.ease();
+        }
+        Some(doubt)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Update<'a> {
+    number: usize,
+    side: usize,
+    before: &'a Row,
+    after: &'a Row,
+    /// Its hidden one, if that is still the base's.
+    rowid: Option<i64>,
+}
+
+/// The loser's and the winner's, for each table. `None` if no row is updated.
 fn survey(
     plan: &Plan<'_>,
     versions: &[Lines; 3],
     counters: &mut Counters,
-) -> Result<Option<Vec<Survey>>> {
-    let mut surveys = vec![Survey::default(); plan.tables.len()];
-    let (mut number, mut current, mut variety) = (0, 0, Variety::default());
+    new_values: &mut Sieve,
+) -> Result<Option<Vec<[Survey; 2]>>> {
+    let mut surveys = vec![<[Survey; 2]>::default(); plan.tables.len()];
+    let (mut number, mut current, mut varieties) = (0, 0, <[Variety; 2]>::default());
+    let close = |surveys: &mut [[Survey; 2]], table: usize, varieties: [Variety; 2]| {
+        for (survey, variety) in surveys.get_mut(table).into_iter().flatten().zip(varieties) {
+            survey.kept_columns = variety.kept_columns(&plan.tables[table].key);
+        }
+    };
     Walk::over(versions, |walk| {
-        let Walk { table, key, rows: rows @ [base, loser, winner], .. } = walk;
+        let Walk { table, key, rows: rows @ [base, sides @ ..], .. } = walk;
         if table != current {
-            let last = std::mem::take(&mut variety);
-            surveys[current].kept_columns = last.kept_columns(&plan.tables[current].key);
+            close(&mut surveys, current, std::mem::take(&mut varieties));
             current = table;
         }
-        let updates = are_updates(rows);
-        if updates[1] {
-            variety.add(&value::decode(base), &value::decode(winner));
+        let compared = &plan.tables[table];
+        counters.note(table, compared.table, number, [base, sides[0]]);
+        if base.is_empty() && !sides[0].is_empty() {
+            value::decode(sides[0]).iter().for_each(|it| new_values.add(hash(loosely(it))));
         }
-        counters.note(table, plan.tables[table].table, number, [base, loser]);
-        number += usize::from(updates.contains(&true));
-        if plan.tables[table].has_fresh_keys && !base.is_empty() {
-            let key = value::decode(&key[1..]).first().and_then(value::whole_number);
-            surveys[table].has_gone_back |= key > plan.tables[table].last_key;
-        }
-        let highest = surveys[table].highest_rowids.iter_mut().zip(walk.kept_rowids());
-        for ((highest, rowid), _) in highest.zip(updates).filter(|it| !it.1) {
-            *highest = rowid.max(*highest);
-        }
-        // Only keys without a sign come in the order of their values.
-        if !base.is_empty() && loser == base && !key.contains(&b'-') {
-            surveys[table].first_of_the_last = number;
+        number += usize::from(are_updates(rows).contains(&true));
+        let has_gone_back = compared.has_fresh_keys
+            && !base.is_empty()
+            && value::decode(&key[1..]).first().and_then(value::whole_number) > compared.last_key;
+        for (side, survey) in surveys[table].iter_mut().enumerate() {
+            survey.has_gone_back |= has_gone_back;
+            if base.is_empty() {
+                survey.gained += u64::from(!sides[side].is_empty() && !compared.table.is_internal);
+            } else if sides[side].is_empty() {
+                survey.lost += 1;
+            } else if sides[side] != base {
+                survey.updated += 1;
+                varieties[side].add(&value::decode(base), &value::decode(sides[side]));
+            } else {
+                survey.kept += 1;
+                survey.highest_rowid = survey.highest_rowid.max(walk.kept_rowids()[side]);
+                // Only keys without a sign come in the order of their values.
+                if !key.contains(&b'-') {
+                    survey.first_of_the_last = number;
+                }
+            }
         }
         Ok(())
     })?;
-    if let Some(last) = surveys.get_mut(current) {
-        last.kept_columns = variety.kept_columns(&plan.tables[current].key);
+    close(&mut surveys, current, varieties);
+    for side in 0..2 {
+        let gained: u64 = surveys.iter().map(|it| it[side].gained).sum();
+        for it in surveys.iter_mut().map(|it| &mut it[side]) {
+            // One sale may take two seats.
+            it.follows_others = it.lost == 0
+                && it.gained * UPDATES_PER_KEPT_ROW <= it.kept + it.updated
+                && 2 * (gained - it.gained) >= it.updated;
+        }
     }
     Ok(Some(surveys).filter(|_| number > 0))
 }
@@ -219,17 +373,21 @@ impl Suspects {
         }
         let mut suspects =
             Suspects { carriers, names, sieve: Sieve::default(), doubts: Vec::new(), next: 0 };
-        let mut counters = Counters::default();
-        let Some(surveys) = survey(plan, versions, &mut counters)? else { return Ok(suspects) };
+        // A value that the loser has overwritten, and that is in one of its new rows, may have moved there.
+        let (mut counters, mut new_values) = (Counters::default(), Sieve::default());
+        let Some(surveys) = survey(plan, versions, &mut counters, &mut new_values)? else {
+            return Ok(suspects);
+        };
         let mut sorter = Sorter::new(scratch)?;
-        suspects.add_updates(plan, versions, &surveys, &mut sorter)?;
+        suspects.add_updates(plan, versions, &surveys, &new_values, &mut sorter)?;
+        drop(new_values);
         if !suspects.sieve.is_empty() {
-            suspects.add_witnesses(plan, versions, &mut sorter)?;
-            suspects.clear_the_witnessed(&sorter.finish()?)?;
+            suspects.add_children(plan, versions, &mut sorter)?;
+            suspects.weigh_children(&sorter.finish()?)?;
         }
         for number in counters.finish() {
             let doubt = &mut suspects.doubts[number][0];
-            *doubt = if doubt.is_suspect() { Doubt::Counter } else { Doubt::None };
+            doubt.waits = doubt.waits.min(Waits::ForItsCopy);
         }
         Ok(suspects)
     }
@@ -238,7 +396,8 @@ impl Suspects {
         &mut self,
         plan: &Plan<'_>,
         versions: &[Lines; 3],
-        surveys: &[Survey],
+        surveys: &[[Survey; 2]],
+        new_values: &Sieve,
         sorter: &mut Sorter,
     ) -> Result<()> {
         Walk::over(versions, |walk| {
@@ -247,34 +406,22 @@ impl Suspects {
             if !updates.contains(&true) {
                 return Ok(());
             }
-            let (compared, survey, before) =
-                (&plan.tables[table], &surveys[table], value::decode(base));
-            let (number, mut doubts) = (self.doubts.len(), [Doubt::None; 2]);
-            let is_last = number >= survey.first_of_the_last;
-            for side in (0..2).filter(|&it| updates[it] && !has_a_uuid(compared, &before)) {
-                let after = value::decode(sides[side]);
-                let is_kept = |&at: &usize| before[at] == after[at];
-                let loses_nothing =
-                    (0..before.len()).all(|at| is_kept(&at) || before[at] == Value::Null);
-                let is_fresh = compared.has_fresh_keys && !survey.has_gone_back;
-                let is_same_row = if side == 0 {
-                    // A sequence that was set back may have passed its old end again, but not a row that was kept.
-                    is_fresh && !is_last
-                } else {
-                    is_fresh
-                        || survey.kept_columns.as_ref().is_some_and(|it| it.iter().all(is_kept))
-                };
-                let rowid = walk.kept_rowids()[side];
-                let has_stayed = rowid.is_some() && rowid < survey.highest_rowids[side];
-                if loses_nothing || has_stayed || is_same_row {
+            let (number, before) = (self.doubts.len(), &value::decode(base));
+            let mut doubts = [Doubt::default(); 2];
+            for side in (0..2).filter(|&it| updates[it]) {
+                let (after, rowid) = (&value::decode(sides[side]), walk.kept_rowids()[side]);
+                let update = Update { number, side, before, after, rowid };
+                let Some(doubt) =
+                    surveys[table][side].doubt(&plan.tables[table], &update, new_values)
+                else {
                     continue;
-                }
-                doubts[side] = Doubt::Open;
-                for name in self.names[table].iter().filter_map(|it| it.name(&before)) {
+                };
+                doubts[side] = doubt;
+                for name in self.names[table].iter().filter_map(|it| it.name(before)) {
                     self.sieve.add(name);
-                    let (hash, is_last) = (hash((name, side)), u8::from(is_last));
-                    let line = format!("{hash:0HASH_DIGITS$x}{SUSPECT}{side}{is_last}{number}");
-                    sorter.add(line.as_bytes())?;
+                    let hash = hash((name, side));
+                    sorter
+                        .add(format!("{hash:0HASH_DIGITS$x}{SUSPECT}{side}{number}").as_bytes())?;
                 }
             }
             self.doubts.push(doubts);
@@ -282,15 +429,29 @@ impl Suspects {
         })
     }
 
-    fn add_witnesses(
+    fn add_children(
         &self,
         plan: &Plan<'_>,
         versions: &[Lines; 3],
         sorter: &mut Sorter,
     ) -> Result<()> {
         let mut recent = Recent::new();
+        let mut add = |name: u64, side: usize, role: char| {
+            let parent = hash((name, side));
+            if recent.admits(hash((parent, role))) {
+                sorter.add(format!("{parent:0HASH_DIGITS$x}{role}").as_bytes())?;
+            }
+            anyhow::Ok(())
+        };
         Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
-            if base.is_empty() || self.carriers[table].is_empty() {
+            if self.carriers[table].is_empty() {
+                return Ok(());
+            } else if base.is_empty() {
+                for new in sides.into_iter().filter(|it| !it.is_empty()) {
+                    for name in self.referred_to_by(table, &value::decode(new)) {
+                        (0..2).try_for_each(|side| add(name, side, ADDED))?;
+                    }
+                }
                 return Ok(());
             }
             let (compared, row) = (&plan.tables[table], value::decode(base));
@@ -300,32 +461,32 @@ impl Suspects {
                     .iter()
                     .flat_map(|it| &it.columns)
                     .any(|at| compared.key.contains(at) || !compared.table.columns[*at].not_null);
-            let weight = if could_come_again { 1 } else { WITNESSES };
+            let kept = if could_come_again { KEPT } else { KEPT_WITH_A_FRESH_KEY };
             for name in self.referred_to_by(table, &row) {
-                for hash in (0..2).filter(|&it| sides[it] == base).map(|it| hash((name, it))) {
-                    if recent.admits(hash) {
-                        sorter.add(format!("{hash:0HASH_DIGITS$x}{WITNESS}{weight}").as_bytes())?;
-                    }
+                for side in (0..2).filter(|&it| sides[it] == base || sides[it].is_empty()) {
+                    add(name, side, if sides[side] == base { kept } else { REMOVED })?;
                 }
             }
             Ok(())
         })
     }
 
-    fn clear_the_witnessed(&mut self, sorted: &Lines) -> Result<()> {
-        let (mut reader, mut current, mut count) = (sorted.read()?, String::new(), 0);
+    fn weigh_children(&mut self, sorted: &Lines) -> Result<()> {
+        let (mut reader, mut current) = (sorted.read()?, String::new());
+        let mut children = Children::default();
         while let Some(line) = reader.line() {
             let (hash, role) = str::from_utf8(line)?.split_at(HASH_DIGITS);
             if hash != current {
                 hash.clone_into(&mut current);
-                count = 0;
+                children = Children::default();
             }
-            if let Some(weight) = role.strip_prefix(WITNESS) {
-                count += weight.parse::<usize>()?;
-            } else if count >= WITNESSES {
-                let (side, is_last, number) = (&role[1..2], &role[2..3] == "1", &role[3..]);
-                self.doubts[number.parse::<usize>()?][side.parse::<usize>()?] =
-                    if is_last { Doubt::Witnessed } else { Doubt::None };
+            children.kept += usize::from(role.starts_with([KEPT, KEPT_WITH_A_FRESH_KEY]));
+            children.has_a_fresh_one |= role.starts_with(KEPT_WITH_A_FRESH_KEY);
+            children.has_lost_one |= role.starts_with(REMOVED);
+            children.added += usize::from(role.starts_with(ADDED));
+            if let Some((side, number)) = role.strip_prefix(SUSPECT).map(|it| it.split_at(1)) {
+                let side = side.parse::<usize>()?;
+                self.doubts[number.parse::<usize>()?][side].weigh(side, &children);
             }
             reader.advance()?;
         }
@@ -335,7 +496,7 @@ impl Suspects {
     /// The loser's and the winner's. It must be asked for each key of a walk, in turn.
     pub(crate) fn next(&mut self, rows: [&[u8]; 3]) -> [Doubt; 2] {
         if !are_updates(rows).contains(&true) {
-            return [Doubt::None; 2];
+            return [Doubt::default(); 2];
         }
         self.next += 1;
         self.doubts[self.next - 1]

@@ -15,7 +15,7 @@ use crate::change::{Conflict, Rows};
 use crate::lines::{Lines, Sorter};
 use crate::moves::Moves;
 use crate::plan::Plan;
-use crate::reuse::{Doubt, Suspects};
+use crate::reuse::{Doubt, Suspects, Waits};
 use crate::schema::SpeltAlike;
 use crate::scratch::Scratch;
 use crate::value::{Row, Value, loosely};
@@ -222,11 +222,13 @@ impl Ties {
         }
         let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
         let of_key = |hash: u64| held(format!("{hash:x}"));
+        let mut may_have_a_copy = false;
         if change.is_some() {
-            if rows.after.is_none() {
+            if rows.after.is_none() || by_loser.waits >= Waits::ForItsCopy {
                 for departure in ties.moves.departures(rows).map(held) {
                     add(Topic::Moved, &departure, DEPENDANT, change)?;
-                    if rows.winner.is_some() {
+                    may_have_a_copy = true;
+                    if rows.after.is_none() && rows.winner.is_some() {
                         add(Topic::Unmoved, &departure, CAUSE, change)?;
                     }
                 }
@@ -251,12 +253,14 @@ impl Ties {
             add(Topic::Claimed, &of_key(parent), CAUSE, None)?;
         }
         for own in rows.before.iter().flat_map(|it| self.suspects.names_of(table, it)) {
-            if by_winner.is_suspect() && rows.winner != rows.before {
+            if by_winner.is_suspect && rows.winner != rows.before {
                 add(Topic::Reused, &of_key(own), CAUSE, None)?;
             }
-            if by_loser.is_suspect() && change.is_some() {
+            if by_loser.is_suspect && change.is_some() {
                 add(Topic::Reused, &of_key(own), CAUSE, change)?;
                 add(Topic::Claimed, &of_key(own), DEPENDANT, change)?;
+            } else if may_have_a_copy && rows.after.is_some() && rows.winner == rows.before {
+                add(Topic::Reused, &of_key(own), CAUSE, change)?;
             }
         }
         Ok(())

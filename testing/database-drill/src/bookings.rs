@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use crate::databases::Database;
-
 pub(crate) const SCHEMA: &str = "DROP TABLE IF EXISTS payments; DROP TABLE IF EXISTS bookings; \
     CREATE TABLE bookings (id int PRIMARY KEY, note text NOT NULL); \
     CREATE TABLE payments (id int PRIMARY KEY, note text NOT NULL, booking int NOT NULL REFERENCES bookings);";
@@ -90,29 +88,22 @@ impl Books {
     }
 }
 
-/// The rows that a side updated. SQLite's rowids clear those below the last row that it kept unchanged.
-fn maybe_reused(database: Database, base: &Books, side: &Books) -> BTreeSet<Key> {
-    let is_kept = |(key, row): &(&Key, &Row)| side.rows.get(key) == Some(row);
-    let changed = TABLES.into_iter().flat_map(|table| {
+/// The rows that a side updated, above the last of their table that it kept unchanged.
+fn maybe_reused(base: &Books, side: &Books) -> BTreeSet<Key> {
+    let highest = TABLES.into_iter().flat_map(|table| {
         let rows = base.rows.iter().rev().filter(move |it| it.0.0 == table);
-        let rows = rows.take_while(|it| matches!(database, Database::Postgres) || !is_kept(it));
-        rows.filter(|it| !is_kept(it)).map(|it| *it.0)
+        rows.take_while(|(key, row)| side.rows.get(key) != Some(row)).map(|it| *it.0)
     });
-    changed.filter(|it| side.rows.contains_key(it)).collect()
+    highest.filter(|it| side.rows.contains_key(it)).collect()
 }
 
 /// The entries that `changes.json` must have, and the winner's rows once the SQL has been applied.
-pub(crate) fn expect(
-    database: Database,
-    base: &Books,
-    loser: &Books,
-    winner: &Books,
-) -> (Vec<Value>, Books) {
+pub(crate) fn expect(base: &Books, loser: &Books, winner: &Books) -> (Vec<Value>, Books) {
     let keys = base.rows.keys().chain(loser.rows.keys()).copied();
     let changed = BTreeSet::from_iter(keys.filter(|it| base.rows.get(it) != loser.rows.get(it)));
     let is_winners = |it: &Key| base.rows.get(it) != winner.rows.get(it);
     let mut held = BTreeSet::from_iter(changed.iter().copied().filter(is_winners));
-    let reused = [loser, winner].map(|side| maybe_reused(database, base, side));
+    let reused = [loser, winner].map(|side| maybe_reused(base, side));
     let is_for_a_reused_key = |key: &Key| {
         let row = loser.rows.get(key).or(base.rows.get(key));
         row.and_then(|it| it.booking).map(|it| (BOOKINGS, it)).is_some_and(|it| {

@@ -73,12 +73,7 @@ fn play_with(depot: &mut Depot, winner: Side, odd: &[(Database, &Oddities)]) -> 
     Side::BOTH.into_iter().try_for_each(|side| depot.await_state(side, "diverged").map(drop))?;
     let sold = &*depot.ledger.lock().volume(loser) - &sold_before;
     let expected = [0, 1].map(|at| {
-        bookings::expect(
-            DATABASES[at].0,
-            &base[at],
-            &books[loser.index()][at],
-            &books[winner.index()][at],
-        )
+        bookings::expect(&base[at], &books[loser.index()][at], &books[winner.index()][at])
     });
 
     let is_early = depot.one_in(2);

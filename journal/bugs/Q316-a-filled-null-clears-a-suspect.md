@@ -1,0 +1,22 @@
+# Q316: `recover` books a payment on a sale that differs only in a null
+
+Status: fixed
+Found by: an independent tester, before any release had it.
+
+## How it showed
+
+The winner voided a cash sale. The next had its rowid, its place and a card. The loser's payment was booked on that.
+
+## Cause
+
+The fix of [Q302](Q302-four-more-ways-to-put-a-sale-aside.md) cleared every update that only fills in nulls. That overwrites nothing, but may still be another sale.
+
+## Fix
+
+Among a table's last numbers it stays a suspect, so the other side must not have written for it. It still goes in beside a log.
+
+**Cost:** such a payment is a conflict though the winner only filled in the card.
+
+## Test
+
+`a_payment_is_not_booked_on_a_sale_that_differs_only_in_a_null`.
