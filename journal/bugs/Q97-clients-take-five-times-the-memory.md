@@ -21,6 +21,7 @@ A writer that sends such a request slowly delays others that hold over 2 MiB. Be
 ## What is left
 
 1,000 writers have reached 144 MiB, and a mix of all kinds 195. That mix was killed under a cap of 128 MiB, and lived under 256. With TLS, 950 readers that took no replies reached 74 MiB; writers were not measured.
+Eight TCP connections on each node, each with 1,024 writes of 64 KiB into one MiB, took 181 to 193 MiB, against 939 before. [Slow clients](Q321-a-slow-reader-fills-a-pool.md) come on top.
 What ending clients have left in their sockets is still read at once, up to 512 MiB.
 
 ## Test

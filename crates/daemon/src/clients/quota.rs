@@ -287,7 +287,7 @@ mod tests {
                 quota.exchange(writer(held), writer(held - small.bytes));
                 held -= small.bytes;
                 assert!(!quota.allows(2, writer(0), small));
-                assert!(quota.allows(3, writer(0), Load::request(4096)));
+                assert!(quota.allows(3, writer(0), Load::request(64 << 10)));
             }
             quota.freed = false;
             if leaves {
