@@ -18,12 +18,15 @@ const LONGEST_STEP: Duration = Duration::from_millis(60);
 const PROBE_TIME: Duration = Duration::from_secs(3);
 /// A batch may take so long on the link.
 const BATCH_TIME: Duration = Duration::from_millis(10);
+/// Beyond those that the distance needs. More would only queue ahead of the next write.
+const MOST_BATCHES: u128 = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Narrow {
     run: Option<Run>,
     /// In bytes a second, and how many had been [`moved`] by then.
     measured: Option<(f64, u64)>,
+    round_trip: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -58,14 +61,20 @@ impl Narrow {
         let length = now - run.began;
         if run.steps >= LEAST_RUN.1 && length >= LEAST_RUN.0 + round_trip * LEAST_RUN.1 {
             self.measured = Some((run.bytes as f64 / length.as_secs_f64(), moved(out)));
+            self.round_trip = round_trip;
         }
     }
 
     /// In bytes a second. `None` if the link is fair, as far as is known.
-    pub(crate) fn rate(&self, out: &Out) -> Option<f64> {
+    fn rate(&self, out: &Out) -> Option<f64> {
         let (rate, before) = self.measured?;
         let rate = rate + moved(out).saturating_sub(before) as f64 / PROBE_TIME.as_secs_f64();
         (rate < FAIR_BYTES_PER_SECOND).then_some(rate)
+    }
+
+    pub(crate) fn is_filled_by(&self, batches: usize, out: &Out) -> bool {
+        let on_the_way = self.round_trip.as_micros() / BATCH_TIME.as_micros();
+        batches as u128 >= MOST_BATCHES + on_the_way && self.rate(out).is_some()
     }
 
     pub(crate) fn most_blocks_in_batch(&self, out: &Out) -> Option<usize> {
