@@ -15,7 +15,7 @@ At 10 Mbit/s with 100 sales a second, the backlog kept growing.
 
 ## Fix
 
-The node measures the link's rate whenever a backlog drains in small steps (`liveness/narrow.rs`). Under 4 MiB/s, a batch takes 10 ms or one block, and at most four are under way.
+The node measures the link's rate whenever a backlog drains in small steps (`liveness/narrow.rs`). Under 4 MiB/s, a batch takes 10 ms or one block, and at most four are under way beyond those that the distance needs.
 The rate outlives the link, and is raised as the resync goes on. No trial begins after a second that was mostly the resync's.
 
 | Mbit/s, sales a second | Level after, s | Further splits |
@@ -30,6 +30,7 @@ Each is one run on a busy machine, in steps of 5 s. Without sales they would tak
 ## What else was tried
 
 - **Raising the rate with time.** A rest of 10 s then forgot it, and each try began with a long wait.
+- **Four batches at any distance.** An independent tester widened a link with a round trip of 150 ms, and the resync then took 68 to 74 s, where it had taken 30 to 32. It now takes 36, in one run.
 - **Counting only a quarter of a wait behind the resync against the link.** That froze the writer for 10.4% of its time on a link that its sales overload, where it had been 3.9%. The small batches do without it.
 
 ## Test
