@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use twinvol_store::{BlockSet, Room, Set, VersionId};
+use twinvol_store::{BLOCK_BYTES, BlockSet, Room, Set, VersionId};
 
 use super::bases::Base;
 use super::fetching::Fillable;
@@ -100,7 +100,7 @@ impl Versions {
         }
         let anyway = fits.then_some(MayGo::AllButSnapshots);
         let may_go = self.what_may_go_for(Some(replica), size).or(anyway);
-        if may_drop && may_go.is_some_and(|it| self.drop_frozen(it)) {
+        if may_drop && may_go.is_some_and(|it| self.drop_for_replica(it)) {
             return Room::Later;
         }
         self.fits(blocks as u64, beside_reserve);
@@ -112,6 +112,7 @@ impl Versions {
     /// The disk may have grown since it refused the replica, or an operator has released what was in the way.
     pub(super) fn make_room_for_wanted_replica(&mut self) {
         let Some(mut wanted) = self.space.wanted_replica.take() else { return };
+        self.go_on_with_census();
         let has_room =
             !self.log.store().is_short_of_space() && self.free_bytes() >= wanted.least_bytes;
         if self.now >= wanted.next_look {
@@ -120,13 +121,32 @@ impl Versions {
             if may_go.is_some() && has_room {
                 return self.forget_wanted_room();
             }
+            if may_go != Some(MayGo::All) && self.could_census_help(wanted.size) {
+                self.begin_census();
+            }
             wanted.may_go = may_go.filter(|_| !self.contents().is_freeing());
         }
         let may_go = wanted.may_go.filter(|_| !has_room);
         self.space.wanted_replica = Some(wanted);
         if let Some(may_go) = may_go {
-            self.drop_frozen(may_go);
+            self.drop_for_replica(may_go);
         }
+    }
+
+    fn drop_for_replica(&mut self, may_go: MayGo) -> bool {
+        if may_go == MayGo::All {
+            self.space.favoured_replica = self.replica();
+        }
+        self.drop_frozen(may_go)
+    }
+
+    /// Whether the replica would fit, with all given up, if the volume were empty.
+    fn could_census_help(&self, size: Size) -> bool {
+        let kept = self.kept_versions(MayGo::All).into_iter();
+        let kept = self.most_bytes_of(kept.filter(|&it| Some(it) != self.replica()));
+        let [needed, _] = self.needed_for(size.blocks, size.beside_reserve);
+        !self.in_order_of_giving_up(MayGo::All).is_empty()
+            && self.space.capacity_bytes >= Some(kept.saturating_add(needed))
     }
 
     fn want_replica(&mut self, size: Size, next_blocks: u64, may_go_anyway: Option<MayGo>) {
@@ -153,7 +173,8 @@ impl Versions {
     /// `others`: the versions that stay, besides the volume.
     fn fits_beside(&self, size: Size, others: impl Iterator<Item = VersionId>) -> bool {
         let [needed, _] = self.needed_for(size.blocks, size.beside_reserve);
-        let at_most = self.most_bytes_with(others).saturating_add(needed);
+        let volume = self.counted_data_in_volume() * BLOCK_BYTES as u64;
+        let at_most = (volume + self.most_bytes_of(others)).saturating_add(needed);
         self.space.capacity_bytes.is_none_or(|it| it >= at_most)
     }
 
@@ -168,7 +189,11 @@ impl Versions {
 
     /// `None`: it may not fit, whatever goes.
     fn what_may_go_for(&self, replica: Option<VersionId>, size: Size) -> Option<MayGo> {
-        let largest = Size { blocks: self.volume_blocks.into(), ..size };
+        // The fetch uses this margin up. If it were asked for again, the first snapshots would have gone in vain.
+        let all = u64::from(self.volume_blocks);
+        let has_begun = replica.is_some() && replica == self.space.favoured_replica;
+        let margin = if has_begun { 0 } else { self.log.store().most_overhead_of(all) };
+        let largest = Size { blocks: all + margin, ..size };
         let fits = |&(may_go, size): &(MayGo, Size)| {
             let kept = self.kept_versions(may_go).into_iter();
             self.fits_beside(size, kept.filter(|&it| Some(it) != replica))

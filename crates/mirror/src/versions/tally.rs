@@ -11,7 +11,7 @@ use super::room::{MayGo, WORTH_ANOTHER_LOOK};
 use super::state::Versions;
 
 /// A count that finds too little is repeated, but takes no more than this part of the time.
-const PART_OF_THE_TIME: u32 = 20;
+pub(super) const PART_OF_THE_TIME: u32 = 20;
 
 pub(super) struct Tally {
     began: Duration,

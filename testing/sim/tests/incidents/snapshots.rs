@@ -403,6 +403,38 @@ fn a_snapshot_that_is_fetched_costs_an_older_one_only_if_it_then_fits() {
     }
 }
 
+/// Q336. The disk could hold two volumes, but nothing more.
+#[test]
+fn a_resync_that_fits_only_without_a_margin_costs_no_snapshot() {
+    let pair = behind_beside_a_snapshot(0..1400, false, 1050);
+    assert_eq!(names(&pair, B), ["mon"]);
+    assert!(crate::has_problem(&pair, B, Problem::DiskFull));
+}
+
+/// Q335. The replica's blocks used to count as the volume's, so it ceased to fit as it arrived.
+#[test]
+fn a_resync_of_a_thin_volume_ends_once_snapshots_have_gone_for_it() {
+    for own in [&[][..], &[0]] {
+        let mut pair = Pair::level_with(Setup {
+            reserve_blocks: Some(8),
+            ..Setup::new(6, Layout::dense(800))
+        });
+        write_all(&mut pair, A, 0..200);
+        for day in ["mon", "tue", "wed", "thu", "fri"] {
+            take(&mut pair, A, day);
+            write_all(&mut pair, A, 0..200);
+        }
+        pair.run_for(millis(10_000));
+        pair.split_writing(A, &Vec::from_iter(0..800), own);
+        pair.limit_disk(B, Some(100));
+        pair.run_for(millis(1500));
+        pair.heal_link();
+        pair.run_for(millis(20_000));
+        assert!(names(&pair, B).len() < 5);
+        assert_eq!(pair.status(B).missing_blocks, 0, "{:?} are left", names(&pair, B));
+    }
+}
+
 /// Q207.
 #[test]
 fn a_snapshot_is_read_without_an_error_as_its_nodes_disk_fails_and_is_replaced() {
