@@ -74,4 +74,5 @@ Two emulated pairs ran, on ext4, on a host of 32 cores with a load of up to 100.
 | A release build without those | `no_other_way_to_start`, `only_root_sets_it`, `package_update`, `systemd_reexec`, `killed_runner`, `fenced_device`, `failing_unit`, `suspended_in_a_cut`, `dead_seller`, `virtual_machine`, `growth`, `settings`, `missing_disk`, `upgrade`, `backups`, `evicted_nbd_client`, `hidden_processes`, `stop_and_start`, `two_sellers`, `bare_mount_point`, `target_members`, `fleet`, `shutdown`, `unreachable`, `frozen_seller` |
 
 `virtual_machine` and `hidden_processes` each failed once by a fault of their own, and passed [once mended](changed-tests/0.4.0-service-rest.md). The other scenarios were not run.
+The overheard sales and the rule for a node that was down were later [undone](two-sellers.md#tills-that-the-daemon-cannot-see), and their two scenarios went with them. No guest has run since.
 Beside a systemd that hung, the standby sold after 120 s, and the till had no sale for 29 s of those.

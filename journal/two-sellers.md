@@ -89,7 +89,7 @@ On emulated guests, a seller that had made a little over 300 sales alone counted
 
 ## Tills that the daemon cannot see
 
-`sock_diag` shows nothing of UDP, a bridged guest, a container's forwarded port, or a proxy that is no member. There the writes still decided, and housekeeping won.
+`sock_diag` shows nothing of UDP, a bridged guest, a container's forwarded port, or a proxy that is no member. There the writes still decide, and housekeeping wins.
 
 | Option | |
 |---|---|
@@ -97,26 +97,33 @@ On emulated guests, a seller that had made a little over 300 sales alone counted
 | Read the TCP table of each member's network namespace | Covers containers only |
 | Count a guest's packets at its tap | A guest sends some all the time |
 | Count overheard answers like the daemon's | The runner cannot tell whose they are. An unrelated guest on the standby would outweigh real sales |
-| **Count them in a rank of their own, between a member's sales and none** | Chosen |
+| Count them in a rank of their own, between a member's sales and none | Built and undone. The unrelated guest still outweighed a seller whose tills are local, or few and over UDP ([Q351](bugs/Q351-a-strangers-answers-pass-for-sales.md)) |
+| Overhear only the service's address | Not built. Any program or forwarded port that listens on every address answers there too |
+| Overhear only the ports and taps that a member holds | Not built, for lack of time. It is the next thing to try |
 
-While the pair is not level, the runner reads the headers that pass the machine's real cards. A filter in the kernel leaves out the machine's own addresses, and so the link, SSH and monitoring.
+In [the patch](../experiments/overheard-sales-and-making-way.patch), the runner reads the headers that pass the machine's real cards while the pair is not level. A filter in the kernel leaves out the machine's own addresses.
 An answer is data that leaves after data has come on the same flow. Over TCP it counts once it is acknowledged, and not on a connection that this side was seen to open. It must come within 5 s of a lone write, and each takes a write that counts.
+The wrong guess was that a lower rank makes a false sale harmless. It still outranks every sale that is not seen.
 
 ## A node that was down
 
-It used to forget its sales as soon as it met a seller. Now it keeps them until that has sold too, and a seller without a sale makes way once the other can start.
-A node that has failed three times does not displace a seller, since nobody might sell then.
+It forgets its sales as soon as it meets a seller, and stands by. In the same patch it keeps them until that has sold too, and a seller without a sale makes way.
 
-The first version left nobody selling if the link was cut just then. The node with the sales heard the address of the stopping seller, and took itself for the standby; and neither of two diverged standbys starts.
-So a diverged node with sales stands by only for an address whose seller says that it has sold.
+| Option | |
+|---|---|
+| Make way once the other could start | A cut just then left nobody selling. The node with the sales heard the stopping seller's address and stood by, and neither of two diverged standbys starts |
+| And stand by only for a seller that says that it has sold | Built and undone. If the returning node has no cable or its unit fails, nobody sells ([Q350](bugs/Q350-a-seller-stops-for-a-node-that-cannot-sell.md)) |
+| And look at that node's cable first | Not built. Only a start shows whether a unit fails |
+| And take the service back if the other does not come to serve | Not built, for lack of time. It needs a move between diverged nodes that is safe in a cut, and a limit that a long recovery does not trip |
+| **Leave the seller alone** | Chosen. Sales that wait for `recover` cost less than a depot that waits for an operator |
 
 ## What is left
 
-- A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks a member from another machine makes a standby look like a very slow seller, and outweighs all overheard sales.
+- A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks a member from another machine makes a standby look like a very slow seller.
+- Tills that the kernel does not show are not counted: local ones, UDP, a bridged guest's, or those behind a proxy that is no member. With such tills, one false sale on the other node outweighs them.
 - A till on the server itself cannot be told from a local job: both are a process that asks the database to write. Only the application knows. If both nodes went on in that doubt, no two sellers would ever settle.
-- Nor are these overheard: IPv6, a guest with a card of its own, what goes to the machine's own address, and all beside the runner of 0.3.0.
 - A sale counts about 0.2 s after its answer. A node can still stop within that time of its first one, or lose the count with its daemon.
-- A node that is down tells its count only over the link. If the other has sold by then, that one goes on, whatever the counts are.
+- A node that is down when the two meet stands by, whatever it has sold.
 
 ## Without the link
 

@@ -1,7 +1,7 @@
 # The changed tests from a37576fb to 04f0ffc8
 
 Each change to an existing test, oracle, drill, planted bug or promise was checked by somebody who did not write it. The verdicts are model-labelled, and rest on reading alone.
-None can hide a lost write. The first row can hide a wrong answer. Only the two mends that say so have been made, and those are not yet checked independently.
+None can hide a lost write. The first row can hide a wrong answer. Only the two mends that say so have been made, and an independent tester found both sound.
 
 ## Looser
 

@@ -1,6 +1,6 @@
 # A released replica takes its own writes with it
 
-Not yet checked independently.
+An independent tester found this change to the oracle right and narrow.
 
 Seed 197 of `schedules_keep_every_promise_when_the_lead_keeps_changing` reported a loss. B sold alone, A fetched that into a replica, and B's disk was replaced before A had switched.
 An operator then released the replica by its name during the meeting that made it a copy. So its sales went as he had ordered.

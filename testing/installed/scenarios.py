@@ -1173,48 +1173,6 @@ def replugged_seller(depot, seller, standby):
 
 
 @scenario
-def tills_over_udp(depot, seller, standby):
-    """Q70: the daemon sees none of the seller's sales. The standby writes far more, for no till."""
-    program = rf"""use IO::Socket; $s = IO::Socket::INET->new(LocalAddr => "{ADDRESS}:7000", Proto => "udp") or die;
-        open F, ">>/srv/depot/receipts"; syswrite(F, $_), F->sync, $s->send($_) while defined $s->recv($_, 99)"""
-    depot.on_both(lambda it: it.run(f"echo {shlex.quote(program)} >/run/receipts.pl"))
-    write_units(depot, {"receipts.service": "[Service]\nExecStart=perl /run/receipts.pl"})
-    with also_starting(depot, seller, "receipts"), socket.socket(type=socket.SOCK_DGRAM) as till:
-        stops = len(depot.audited(standby, "stop"))
-        depot.till.close()
-        cut("fibre")
-        until("it is alone", lambda: depot.status(seller).get("state") == "separated")
-        till.settimeout(60)
-        for _ in range(20):
-            till.sendto(b"sale\n", (ADDRESS, 7000))
-            till.recv(99)
-            time.sleep(0.2)
-        cut("tills")
-        until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
-        standby.run("dd if=/dev/zero of=/srv/depot/housekeeping bs=4k count=1000 oflag=dsync")
-        cut("tills", False)
-        stop = until("the standby has made way", lambda: depot.audited(standby, "stop")[stops:])
-        print(f"  {stop[0]['reason']}")
-        reunite(depot, seller)
-        assert seller.run("wc -l </srv/depot/receipts; truncate -s 0 /srv/depot/receipts") == "20"
-
-
-@scenario
-def seller_that_was_down(depot, seller, standby):
-    """Q70: it has the cut's sales, and boots beside a standby that has taken over, and has sold nothing."""
-    cut("fibre")
-    until("it is alone", lambda: depot.status(seller).get("state") == "separated")
-    until("it has counted a sale", lambda: seller.attempt("""grep -q '"sales":' /var/lib/twinvol/depot/service""").returncode == 0)
-    depot.till.close()
-    seller.pull_plug()
-    until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
-    cut("fibre", False)
-    seller.power_on()
-    seller.await_boot()
-    reunite(depot, seller)
-
-
-@scenario
 def old_outage(depot, seller, standby):
     """The seller's daemon is back before the takeover, so it is the earlier seller."""
     stops = depot.audited(seller, "stop")

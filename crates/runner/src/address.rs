@@ -119,7 +119,7 @@ impl fmt::Display for Address {
     }
 }
 
-pub(crate) fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
+fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
     let ip = |it: InterfaceAddress| {
         // An address with a label, such as eth0:1, is listed under that.
         let interface = it.interface_name.split(':').next()?.to_owned();

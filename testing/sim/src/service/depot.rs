@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{Access, Asker, Command, CommandId, Config, Notice};
-use twinvol_service::runner::{
-    Brief, Departure, Probe, Report, SELLERS_PROBE_INTERVAL, Stage, Task,
-};
+use twinvol_service::runner::{Brief, Departure, Probe, SELLERS_PROBE_INTERVAL, Stage, Task};
 use twinvol_service::{Answers, Ask, Plan, Problem, Record, Refusal, Service};
 
 use super::judge::{Judge, Scene};
@@ -297,9 +295,7 @@ impl Depot {
             runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
             let answer = |at| Answers { count: 1, age: time - at, may_be_refusals: false };
             service.hear_tills(Some(runner.answers.drain(..).map(answer).collect()));
-            let overheard =
-                std::mem::take(&mut runner.report.overheard) * u32::from(room.brief.is_apart);
-            service.hear_runner(now, Some(Report { overheard, ..runner.report.clone() }));
+            service.hear_runner(now, Some(runner.report.clone()));
         } else if had_runner {
             service.hear_runner(now, None);
         }

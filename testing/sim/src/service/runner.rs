@@ -25,10 +25,8 @@ pub struct Ailments {
     pub start_recovers: bool,
     /// No till is in its reach, so none of its writes is a sale.
     pub has_no_till: bool,
-    /// Its tills talk to a guest with a network of its own, so only the runner sees an answer.
+    /// Its tills talk to a guest with a network of its own, so the daemon sees no answer.
     pub tills_are_unseen: bool,
-    /// They run on this very machine, so nothing sees one.
-    pub tills_are_local: bool,
     /// It writes all the time, beside its sales.
     pub keeps_house: bool,
     /// It sells before systemd calls any unit started.
@@ -269,10 +267,7 @@ impl Runner {
             Some(Ok(_)) => {
                 if has_till && self.asked_at.is_some_and(|at| now < at + TILLS_PATIENCE) {
                     self.told += 1;
-                    if !ailments.tills_are_local {
-                        self.answers.extend((!ailments.tills_are_unseen).then_some(now));
-                        self.report.overheard += 1;
-                    }
+                    self.answers.extend((!ailments.tills_are_unseen).then_some(now));
                 }
                 (self.is_mounted, self.sales, self.wrote_at) = (true, self.sales + 1, now)
             }
