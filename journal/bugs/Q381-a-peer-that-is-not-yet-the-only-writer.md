@@ -1,6 +1,6 @@
 # Q381: Beside a peer that is not yet the only writer, a late write destroys a newer one
 
-Status: fixed
+Status: fixed in part
 Found by: a review of the fix for [Q360](Q360-a-short-pause-without-a-lease.md).
 
 ## How it showed
@@ -22,7 +22,7 @@ While both nodes write, a pause counts from 0.35 s at the latest, however long t
 
 ## What was left
 
-While both nodes write, or in the first meeting after a start, a write that sat through a shorter pause may still land on one that the leader made alone before its feed.
+While both nodes write, or after a restart of the last writer, a write that sat through a shorter pause may still land on one that the leader made alone before its feed.
 The two were in flight together, and the pause is not the cause: a write that merely waits for the meeting lands in the same order.
 To count every pause of 22 ms there would fail live writes on any busy machine.
 

@@ -115,6 +115,11 @@ impl Periods {
         self.shorter_timeout
     }
 
+    /// The same without a link. The peer may have looked for it in vain, which takes no timeout.
+    pub(crate) fn pause_alone(self) -> Duration {
+        self.pause().min(Self::USUAL_LINK_TIMEOUT)
+    }
+
     /// After a pause that was nearly too long, the link may still end within this time.
     pub(crate) fn after_pause(self) -> Duration {
         self.shorter_timeout / 2

@@ -28,6 +28,8 @@ pub(crate) struct Standstill {
     pub(crate) pause_ended_at: Option<Duration>,
     /// With a disk, as of its last pulse.
     pub(crate) peers_patience: Option<Duration>,
+    /// Before this node's start. That counts until a pulse says whether the peer is the only writer.
+    pub(crate) peer_wrote_last: bool,
     last_lease: Duration,
     /// The last lease that was no shorter than the one before. They shrink as the peer runs out of patience.
     usual_lease: Option<Duration>,
@@ -47,7 +49,7 @@ impl Standstill {
     }
 
     pub(crate) fn note_pulse(&mut self, timeout: Option<Duration>, is_impatient: bool) {
-        self.last_pulse_was_patient = !is_impatient;
+        (self.last_pulse_was_patient, self.peer_wrote_last) = (!is_impatient, false);
         match (timeout, self.patient_lease.take(), self.peers_timeout) {
             (Some(timeout), ..) => self.peers_timeout = PeersTimeout::Told(timeout),
             (None, Some(lease), _) if !is_impatient => {

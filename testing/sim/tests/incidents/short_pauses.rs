@@ -191,6 +191,39 @@ fn a_write_gives_way_after_a_short_pause_in_a_meeting() {
     is_overtaken_in_a_short_pause(pair);
 }
 
+/// `side` has just started, and stands still in its search while its peer writes the same block alone.
+fn paused_after_a_start(side: Side, last_writer: Side) -> (Pair, RequestId, WriteId) {
+    let mut pair = Pair::level_with(shared(1));
+    pair.write(last_writer, 0);
+    pair.run_for(millis(3000));
+    pair.cut_link();
+    pair.write(side.peer(), 2);
+    pair.power_cycle(side);
+    pair.pause(side, true);
+    let (older, newer) = (pair.begin_write(side, 1), pair.write(side.peer(), 1));
+    pair.run_for(millis(100));
+    pair.pause(side, false);
+    pair.heal_link();
+    (pair, older, newer)
+}
+
+/// Q382.
+#[test]
+fn a_write_gives_way_after_a_short_pause_just_after_a_start() {
+    for side in Side::BOTH {
+        let (mut pair, older, newer) = paused_after_a_start(side, side.peer());
+        gives_way(&mut pair, older, newer);
+    }
+}
+
+/// What is left of Q381 and Q382.
+#[test]
+#[should_panic = "it has landed on the newer one"]
+fn a_short_pause_of_a_restarted_writer_lets_no_write_land_late() {
+    let (mut pair, older, _) = paused_after_a_start(B, B);
+    assert!(pair.wait_for(older).is_err(), "it has landed on the newer one");
+}
+
 fn is_overtaken_in_a_pause_and_read_after(delay: fn(&mut Pair, Side)) {
     for side in Side::BOTH {
         let mut pair = filled_pair(1);

@@ -208,6 +208,31 @@ fn a_node_looks_for_its_peer_if_that_ones_link_timeout_was_lowered_during_its_pa
     assert_eq!(depot.reply, None, "it has answered without looking for its peer");
 }
 
+/// Q383. The peer may have started meanwhile, and have looked for it in vain.
+#[test]
+fn a_node_that_was_paused_without_a_link_looks_for_its_peer_however_long_the_timeouts_are() {
+    for (turns_alone, pause) in [(1, 4000), (1000, 4000), (1000, 800)] {
+        let config = with_link_timeout(10.0);
+        let mut depot = Depot::start(Depot::after_a_sale(A), 2).linked_with(&config);
+        depot.nodes[B].handle(depot.now, Event::LinkDown(depot.link));
+        for _ in 0..turns_alone {
+            depot.now += millis(5);
+            depot.turn(B, depot.now, &mut |_, _| None);
+        }
+        depot.now += millis(pause);
+        let request = Request::Read { export: Export::Volume, offset: 0, length: 1 };
+        depot.nodes[B]
+            .handle(depot.now, Event::Request { id: 2, client: 1, sent_after: depot.now, request });
+        for _ in 0..30 {
+            depot.now += millis(5);
+            depot.turn(B, depot.now, &mut |_, _| None);
+        }
+        assert_eq!(depot.reply, None, "it has answered without looking for its peer");
+        depot.run(&mut |_, _| None);
+        assert!(depot.reply.is_some(), "it waits for too long");
+    }
+}
+
 /// Q361. The pause is shorter than its own timeout, and longer than the search.
 #[test]
 fn a_pause_just_after_the_start_does_not_use_up_the_search() {
