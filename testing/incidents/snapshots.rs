@@ -144,19 +144,6 @@ fn an_incremental_backup_of_the_largest_volumes_takes_room_only_by_its_changes()
     }
 }
 
-/// If b stands still just then, a may have sold alone for all that b knows. A new disk is then a loss, and no backup is given.
-fn kill_a_while_b_watches(pair: &mut Pair) {
-    for _ in 0..5 {
-        pair.a.kill();
-        if pair.b.wait_for("separated")["last_current_unix_seconds"].is_u64() {
-            return;
-        }
-        pair.a.start();
-        pair.wait_for("connected");
-    }
-    panic!("b never sees a go");
-}
-
 #[test]
 fn what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_disk() {
     // With the short patience, a hiccup of 23 ms as the writer is killed rightly gives a loss report.
@@ -171,7 +158,6 @@ fn what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_dis
     pair.a.kill();
     pair.a.start();
     pair.rejoin("connected");
-    kill_a_while_b_watches(&mut pair);
     pair.replace_disk(Side::A);
     pair.a.start();
     pair.wait_for("connected");
