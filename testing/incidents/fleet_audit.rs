@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use twinvol_drill::disk::Health;
 use twinvol_rig::{Builder, Node, Pair, Side, run, tied_command, wait_until};
 
 use crate::audit::{append_entry, entries, settled, sudo};
@@ -347,7 +348,7 @@ fn a_copy_with_an_unreadable_sale_is_a_case_although_it_was_settled() {
 fn the_archive_remembers_an_open_case_that_no_log_has() {
     let office = Office::new();
     let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
-    let mut record = Record::written(&york.a, 0..10);
+    let record = Record::written(&york.a, 0..10);
     // After a meeting, `a` knows that `b` has the block. So it has no reason to log the hole.
     york.b.stop();
     york.a.wait_for("separated");
@@ -358,9 +359,9 @@ fn the_archive_remembers_an_open_case_that_no_log_has() {
     rot(&york.a, &record, 5);
     assert!(york.a.client().read(5 * 4096, 4096).is_err());
     assert!(open(&office.audit(&["--all"])).contains(&"york unreadable open".into()));
-    record.write(&york.a, [5]);
     york.b.start();
-    york.wait_for("connected");
+    york.assert_level(&record);
+    wait_until("the hole is mended", || york.a.status()["lost_blocks"] == 0);
     assert_eq!(cases(&office.audit(&["--all"])), ["york unreadable unexplained"]);
     assert!(york.nodes().iter().all(|node| entries(node, "lost").is_empty()));
 }
@@ -611,4 +612,89 @@ fn a_copy_whose_evidence_is_incomplete_is_released_only_by_name() {
     assert_eq!(york.nodes().map(|node| node.copies().len()), [1, 1]);
     office.fleet.json(&["release", "york", "--copy", &copy, "--yes"]);
     wait_for_both_logs(&york, "release");
+}
+
+/// Q393.
+#[test]
+fn a_saved_plan_does_not_release_a_copy_whose_evidence_has_since_proved_incomplete() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    york.b.stop();
+    Record::written(&york.a, 20..30);
+    york.a.stop();
+    york.b.start();
+    let on_b = Record::written(&york.b, 0..10);
+    york.a.start();
+    york.wait_for("diverged");
+    resolve(&york.a, "a", &[]).ok();
+    york.wait_for("connected");
+    for node in york.nodes() {
+        wait_until("it has the copy", || node.copies().iter().any(|it| it["complete"] == true));
+    }
+    let (copy, plan) = (york.b.copies().remove(0), office.fleet.file("plan"));
+    let settle = |count| {
+        york.b.run("settle", &[copy_id(&copy), "--evidence", "/dev/null"]).ok();
+        let counts = || york.nodes().map(|it| entries(it, "settle").len());
+        wait_until("both log it", || counts() == [count; 2]);
+    };
+    let release = |which: &[&str], meanwhile: &dyn Fn()| {
+        let steps = office.fleet.json(&[&["release", "york", "--dry-run"], which].concat()).1;
+        assert_eq!(steps[0]["outcome"], "planned");
+        fs::write(&plan, steps.to_string()).unwrap();
+        meanwhile();
+        office.fleet.json(&["release", "--plan", plan.to_str().unwrap(), "--yes"]).1
+    };
+    settle(1);
+    let steps = release(&[], &|| {
+        for node in york.nodes() {
+            wait_for_rest(node);
+            rot(node, &on_b, 5);
+        }
+        assert!(open_copy(&york.b, &copy).read(5 * 4096, 4096).is_err());
+        wait_until("b knows of the hole", || york.b.copies()[0]["unreadable_blocks"] == 1);
+        settle(2);
+    });
+    assert_eq!(steps[0]["outcome"], "skipped");
+    assert_eq!(release(&["--copy", copy_id(&copy)], &|| ())[0]["outcome"], "done");
+}
+
+/// Q394.
+#[test]
+fn two_dead_disks_are_an_open_case_although_the_link_is_up() {
+    let office = Office::new();
+    let york = servers_of(&office);
+    Record::written(&york.a, 0..10);
+    let mut client = york.a.client();
+    [Side::A, Side::B].iter().for_each(|&it| york.data_disk(it).set_health(Health::Failing));
+    let _ = Record::default().try_write(&mut client, [20]);
+    wait_until("both disks are out, and the link is up", || {
+        let _ = Record::default().try_write(&mut client, [20]);
+        york.nodes()
+            .map(|it| it.status())
+            .iter()
+            .all(|it| it["state"] == "failed" && it["linked"] == true)
+    });
+    assert!(open(&office.audit_beside(&york.a)).contains(&"york possible_loss open".into()));
+}
+
+/// Q395.
+#[test]
+fn a_mirrored_sale_that_goes_bad_is_logged_if_it_is_written_over_before_the_peer_is_asked() {
+    let office = Office::new();
+    let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
+    let mut record = Record::written(&york.a, 0..10);
+    // After a meeting, `a` knows that `b` has had the block.
+    york.b.stop();
+    york.a.wait_for("separated");
+    york.b.start();
+    york.wait_for("connected");
+    york.b.stop();
+    york.a.wait_for("separated");
+    fs::remove_dir_all(data_dir(&york.b)).unwrap();
+    rot(&york.a, &record, 5);
+    assert!(york.a.client().read(5 * 4096, 4096).is_err());
+    record.write(&york.a, [5]);
+    york.b.start();
+    york.assert_level(&record);
+    assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
 }

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use twinvol_host::units::date;
 
 use crate::format::{
-    BEGUN, KEPT_RECORDS, Kind, PRUNED, Plan, Record, SENT_RECORDS, is_name_of_copy, number_of,
-    owner, plan_key, record_key, subject,
+    BEGUN, KEPT_RECORDS, Kind, PRUNED, Plan, Record, SENT_RECORDS, has_all, number_of, owner,
+    plan_key, record_key, subject,
 };
 use crate::in_parallel;
 use crate::ledger::Ledger;
@@ -331,18 +331,10 @@ impl Catalogue {
         Ok(chain)
     }
 
-    /// Whatever its number, a backup whose record is lost may have writes of its own, unless a readable
-    /// record follows it or sets it aside.
-    pub(crate) fn check_none_is_a_head(&self, lost: &BTreeMap<String, Damaged>) -> Result<()> {
-        let plans = self.all.values().map(|it| &it.record.plan);
-        let named =
-            BTreeSet::from_iter(plans.flat_map(|it| it.follows.iter().chain(&it.sets_aside)));
-        match lost.iter().find(|it| !named.contains(it.0) && !is_name_of_copy(it.0)) {
-            Some((_, damage)) => bail!(
-                "{damage}, and that backup may have writes that the others lack; choose one with --backup"
-            ),
-            None => Ok(()),
-        }
+    /// No whole backup is shown to have the sales of this plan. None has those of a copy.
+    pub(crate) fn may_lack_writes_of(&self, plan: &Plan) -> bool {
+        let mut tips = self.backups().filter_map(|it| it.record.plan.earlier_tip.as_ref());
+        plan.kind == Kind::Copy || !(plan.tip.is_empty() || tips.any(|it| has_all(it, &plan.tip)))
     }
 
     /// Without a name, the one that is known to be the newest.
@@ -359,7 +351,6 @@ impl Catalogue {
         if let Some((_, damage)) = faults.iter().find(|it| number_of(it.0) >= newest) {
             bail!("{damage}, and may be the newest backup; choose one with --backup");
         }
-        self.check_none_is_a_head(&faults)?;
         let describe = |Record { plan, .. }: &&Record| {
             format!(
                 "{} (node {}, {})",

@@ -185,6 +185,13 @@ pub(crate) fn is_name_of_copy(name: &str) -> bool {
     name.split('-').nth(1) == Some("copy")
 }
 
+pub(crate) fn has_all(tip: &[WriteNumber], writes: &[WriteNumber]) -> bool {
+    let has = |write: &WriteNumber| {
+        tip.iter().any(|it| it.generation == write.generation && it.count >= write.count)
+    };
+    writes.iter().all(has)
+}
+
 pub(crate) fn plan_key(name: &str) -> String {
     format!("{BEGUN}/{name}{JSON}")
 }

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anyhow::{Result, bail};
 
 use crate::catalogue::Catalogue;
-use crate::format::{BEGUN, SENT_RECORDS, number_of, owner, receipt_key, record_key, subject};
+use crate::format::{
+    BEGUN, Plan, SENT_RECORDS, is_name_of_copy, number_of, owner, plan_key, receipt_key,
+    record_key, subject,
+};
 use crate::in_parallel;
 use crate::objects::starts_with;
 use crate::store::{Damaged, Object, SENT, SENT_DATA, Store};
@@ -72,9 +75,42 @@ impl Survey {
         Ok(Survey { catalogue, objects, unexplained, formerly_pruned, doubtful })
     }
 
-    /// For choosing the newest backup, which may be one that only its objects tell of.
-    pub fn into_catalogue_with_every_head(self) -> Result<Catalogue> {
-        self.catalogue.check_none_is_a_head(&self.unexplained).map(|()| self.catalogue)
+    /// For choosing the newest backup. Whatever its number, one whose record is lost may have writes of its own,
+    /// unless a readable record follows it, sets it aside, or has all the writes that its plan names.
+    pub fn check_no_head_is_lost(&self, store: &Store) -> Result<()> {
+        let plans = self.catalogue.all.values().map(|it| &it.record.plan);
+        let named =
+            BTreeSet::from_iter(plans.flat_map(|it| it.follows.iter().chain(&it.sets_aside)));
+        for (name, damage) in self.catalogue.faults().iter().chain(&self.unexplained) {
+            if !named.contains(name) && self.may_have_own_writes(store, name)? {
+                bail!(
+                    "{damage}, and that backup may have writes that the others lack; choose one with --backup"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Backups that may have writes of their own, and have all of their data but no record or receipt.
+    /// Each has either lost its record, or its sender has stopped just before that.
+    pub fn possible_heads(&self, store: &Store) -> Result<Vec<&String>> {
+        let mut found = Vec::new();
+        for name in self.catalogue.begun.keys().chain(&self.doubtful) {
+            let is_its = |it: &&Object| owner(&it.key) == Some((name, false));
+            if self.may_have_own_writes(store, name)?
+                && has_layer(store, &Vec::from_iter(self.objects.iter().filter(is_its)))?
+            {
+                found.push(name);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Of the volume, as far as its plan shows.
+    fn may_have_own_writes(&self, store: &Store, name: &str) -> Result<bool> {
+        let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?.ok().map(|it| it.0);
+        let plan = plan.filter(|it| it.is_sound(name) && !it.tip.is_empty());
+        Ok(!is_name_of_copy(name) && plan.is_none_or(|it| self.catalogue.may_lack_writes_of(&it)))
     }
 
     /// The keys at which no depot writes. They count for nothing, and no prune deletes them.

@@ -34,7 +34,7 @@ pub(super) const SPARED: NoteKey = NoteKey(0, 19);
 pub(super) const FOR_PEER: NoteKey = NoteKey(0, 45);
 /// The last import: its image's identity if that was in use, and the volume that it made.
 pub(super) const IMPORT: NoteKey = NoteKey(0, 40);
-/// The volume that the peer's last unmarked import made.
+/// The volume that the last unmarked import made, as the peer has told it.
 pub(super) const PEERS_IMPORT: NoteKey = NoteKey(0, 371);
 /// For the commits that the memo carries. It never leaves this disk.
 pub(super) const KEY: NoteKey = NoteKey(0, 21);

@@ -303,8 +303,10 @@ pub fn unknown_copies(pairs: &[Pair], ids: &[CopyId]) -> Vec<Step> {
     ids.iter().map(CopyId::to_string).filter(|id| !is_held(id)).map(failure).collect()
 }
 
+/// A saved plan is matched by this text, so it does not cover gaps that are found after it.
 fn destruction_of(copy: &CopyReport) -> String {
-    format!("destroy copy {}", copy.id)
+    let gaps = if copy.is_settled_in_part() { ", whose evidence may lack sales" } else { "" };
+    format!("destroy copy {}{gaps}", copy.id)
 }
 
 pub fn plans_release(saved: &[Step], pair: &Pair, copy: &CopyReport) -> bool {

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use twinvol_history::WriteNumber;
 
 use super::{Wish, imports, logs};
 use crate::catalogue::Catalogue;
-use crate::format::{Kind, Plan, plan_key};
+use crate::format::{Plan, has_all, plan_key};
 use crate::ledger::Ledger;
 use crate::retention::HOLD_SECONDS;
 use crate::store::{Damaged, Store};
@@ -77,7 +76,7 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
     for (name, since) in &ledger.given_up {
         let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?.ok().map(|it| it.0);
         let is_held = now.saturating_sub(*since) < HOLD_SECONDS
-            || plan.as_ref().is_some_and(|it| may_have_own_writes(&rest, it));
+            || plan.as_ref().is_some_and(|it| rest.may_lack_writes_of(it));
         let needs = Vec::from_iter(plan.iter().flat_map(Plan::needs).cloned());
         if is_held && !is_dropped(name) && !needs.iter().any(is_dropped) {
             given_up.remove(name);
@@ -90,12 +89,6 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
     gone.extend(&wish.drop);
     let gone = gone.into_iter().filter(|it| !catalogue.is_removed(it)).cloned().collect();
     Ok(Choice { gone, given_up, ledger })
-}
-
-/// No whole backup is shown to have the sales of this plan. None has those of a copy.
-fn may_have_own_writes(catalogue: &Catalogue, plan: &Plan) -> bool {
-    let mut tips = catalogue.backups().filter_map(|it| it.record.plan.earlier_tip.as_ref());
-    plan.kind == Kind::Copy || !(plan.tip.is_empty() || tips.any(|it| has_all(it, &plan.tip)))
 }
 
 /// The backups from which a new pair was restored. That has the old pair's volume, and not its audit log.
@@ -133,11 +126,4 @@ fn is_within(plan: &Plan, other: &Plan) -> bool {
     !plan.tip.is_empty()
         && has_all(&other.tip, &plan.tip)
         && (plan.tip != other.tip || plan.name < other.name)
-}
-
-fn has_all(tip: &[WriteNumber], writes: &[WriteNumber]) -> bool {
-    let has = |write: &WriteNumber| {
-        tip.iter().any(|it| it.generation == write.generation && it.count >= write.count)
-    };
-    writes.iter().all(has)
 }

@@ -1,5 +1,6 @@
 //! A record without a lineage may claim to follow a backup whose data an import has replaced.
-//! Its tip then has a new generation, and its audit log an entry about another volume.
+//! And a backup without one does not show that the next is of a new pair, which was restored from it.
+//! The later tip then has a new generation, and its audit log an entry about another volume.
 
 use anyhow::Result;
 use twinvol_host::units::date;
@@ -24,8 +25,7 @@ pub(super) fn may_be_replaced(store: &Store, catalogue: &Catalogue) -> Result<Ve
             continue;
         }
         for Record { plan: old, .. } in new.follows.iter().filter_map(|it| catalogue.get(it)) {
-            // An edition also has the claims of the records that it has outlasted.
-            if new.lineage.is_some() && (backup.edition == 0 || old.lineage.is_some()) {
+            if new.lineage.is_some() && old.lineage.is_some() {
                 continue;
             }
             let is_known = |generation| old.tip.iter().any(|it| it.generation == generation);

@@ -65,6 +65,13 @@ impl World {
         self.objects.lock().unwrap().insert(key.into(), compress(contents).unwrap());
     }
 
+    /// The backup that `restore` chooses.
+    fn newest(&self) -> Result<String> {
+        let survey = Survey::take(&self.store())?;
+        survey.check_no_head_is_lost(&self.store())?;
+        Ok(survey.catalogue.choose(None)?.plan.name.clone())
+    }
+
     fn take(&self, key: &str) -> Vec<u8> {
         self.objects.lock().unwrap().remove(key).unwrap()
     }
@@ -680,10 +687,6 @@ fn the_last_backup_with_each_audit_log_stays() {
 /// Q372.
 #[test]
 fn no_backup_is_chosen_beside_a_lost_one_that_may_have_writes_of_its_own() {
-    let newest = |world: &World| {
-        let catalogue = Survey::take(&world.store())?.into_catalogue_with_every_head()?;
-        anyhow::Ok(catalogue.choose(None)?.plan.name.clone())
-    };
     let mut apart = World::line([1, 2]);
     apart.back_up(Some("000001-x"), 2, &mut Rng::with_seed(1));
     for is_missing in [false, true] {
@@ -696,7 +699,100 @@ fn no_backup_is_chosen_beside_a_lost_one_that_may_have_writes_of_its_own() {
             let key = record_key("000002-x", 0);
             world.take(&key);
             (!is_missing).then(|| world.put(&key, b"junk"));
-            assert_eq!(newest(&world).ok().as_deref(), chosen);
+            assert_eq!(world.newest().ok().as_deref(), chosen);
         }
     }
+}
+
+/// Q390. Server a is lost, and a piece of its log is missing during a prune.
+#[test]
+fn the_last_backup_with_an_audit_log_stays_although_a_piece_is_missing() {
+    for (start, missing) in [(0, 0), (1, 0), (1, 1)] {
+        let (mut world, mut rng, mut last) = (World::default(), Rng::with_seed(1), None);
+        for log in ["x", "a1", "a12", "a123", "b1"] {
+            let plan = world.plan(last.as_deref(), 1, &mut rng);
+            assert!(world.begin(&plan));
+            let text = log[..1].repeat(start * crate::objects::PIECE_BYTES) + log;
+            let files = [("audit.log".into(), text.into_bytes())];
+            let (store, activity) = (world.store(), Activity::default());
+            send::finish(&store, &world.catalogue(), &plan, (&world, true), &files, &activity)
+                .unwrap();
+            last = Some(plan.name);
+        }
+        let key = world.catalogue().get("000004-x").unwrap().audit_log()[missing].clone();
+        let piece = world.take(&key);
+        prune(&world.store(), &keep("7d")).unwrap();
+        assert!(!world.names().contains(&"000002-x".into()));
+        world.objects.lock().unwrap().insert(key, piece);
+        prune(&world.store(), &keep("7d")).unwrap();
+        assert_eq!(world.names(), [1, 4, 5].map(|it| format!("{it:06}-x")));
+        assert!(world.faults().is_empty());
+    }
+}
+
+/// Q391.
+#[test]
+fn an_earlier_builds_backup_stays_if_a_new_pair_was_restored_from_it() {
+    for (event, stays) in [("import", true), ("start", false)] {
+        let world = World::line([1, 2]);
+        let log = format!(r#"{{"event":"{event}"}}"#);
+        let log = world.store().save("sent/data/000002-x", log.as_bytes()).unwrap();
+        for (name, lineage) in [("000001-x", None), ("000002-x", Some(2))] {
+            let mut record = Record::clone(world.catalogue().get(name).unwrap());
+            let generation = GenerationId { depth: 1, random: lineage.unwrap_or(1) };
+            record.plan.tip = vec![WriteNumber { generation, count: 1 }];
+            (record.plan.lineage, record.files[0].pieces) = (lineage, vec![log.clone()]);
+            world.put(&record_key(name, 0), &serde_json::to_vec(&record).unwrap());
+        }
+        prune(&world.store(), &keep("1")).unwrap();
+        assert_eq!(world.names().contains(&"000001-x".into()), stays);
+    }
+}
+
+/// The second backup's record is damaged. The third is a full one, in that generation or in another.
+fn full_backup_after_a_damaged_record(generation: u64) -> World {
+    let tip =
+        |random| vec![WriteNumber { generation: GenerationId { depth: 1, random }, count: 1 }];
+    let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+    let lost = Plan { tip: tip(1), ..world.plan(Some("000001-x"), 2, &mut rng) };
+    let full = Plan {
+        earlier_tip: Some(tip(generation)),
+        follows: lost.follows.clone(),
+        ..world.plan(None, 3, &mut rng)
+    };
+    for plan in [&lost, &full] {
+        assert!(world.begin(plan));
+        world.finish(plan, true);
+    }
+    world.put(&record_key(&lost.name, 0), b"junk");
+    world
+}
+
+/// Q392.
+#[test]
+fn a_backup_is_chosen_if_it_has_the_writes_of_one_whose_record_is_damaged() {
+    assert_eq!(full_backup_after_a_damaged_record(1).newest().unwrap(), "000003-x");
+    assert!(full_backup_after_a_damaged_record(2).newest().is_err());
+}
+
+/// Q396.
+#[test]
+fn a_restore_is_told_of_a_backup_that_has_its_data_and_no_record_or_receipt() {
+    let mut world = World::line([1, 2]);
+    let unsent = world.plan(Some("000001-x"), 3, &mut Rng::with_seed(1));
+    assert!(world.begin(&unsent));
+    world.take(&record_key("000002-x", 0));
+    world.take(&receipt_key("000002-x"));
+    let survey = Survey::take(&world.store()).unwrap();
+    assert_eq!(survey.possible_heads(&world.store()).unwrap(), ["000002-x"]);
+}
+
+/// Q396, which is open: a sender that is killed before its record leaves the same.
+#[test]
+#[should_panic(expected = "an older backup is chosen")]
+fn a_restore_does_not_pass_over_a_missing_record_without_a_receipt() {
+    let world = World::line([1, 2]);
+    world.take(&record_key("000002-x", 0));
+    world.take(&receipt_key("000002-x"));
+    assert!(world.newest().is_err(), "an older backup is chosen");
 }

@@ -41,6 +41,7 @@ fn hello() -> Hello {
             used_blocks: 37,
             import: Some(tip(9)),
             unnamed: None,
+            noted_import: None,
             replicas_base: Some(tip(5)),
             spans: [(SpanNumber(7), Digest { hash: [8; 16].into(), is_in_hello: true })].into(),
         },

@@ -34,6 +34,9 @@ pub(super) struct VolumePart {
     /// See [`Unnamed`].
     #[n(9)]
     pub(super) unnamed: Option<(WriteNumber, u64)>,
+    /// The volume that an import by an earlier release made, as it was told.
+    #[n(10)]
+    pub(super) noted_import: Option<Tip>,
 }
 
 impl VolumePart {
@@ -42,6 +45,7 @@ impl VolumePart {
             generations: spans.ends(),
             spans: spans.digests(),
             import: versions.own_import(),
+            noted_import: versions.noted_import_of_peer(),
             unnamed: versions.unnamed().map(|it| (it.after, it.writes)),
             tip: versions.tip().clone(),
             replica: versions.replica_tip().cloned(),
@@ -70,6 +74,7 @@ impl VolumePart {
         versions
             .learn_all(&generations.collect::<Result<Vec<_>, _>>()?, &self.writes().union(noted));
         versions.hear_of_import(self.import.clone());
+        self.noted_import.iter().for_each(|it| versions.hear_of_noted_import(it));
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! Its history has the writes that it replaces, but its volume lacks their data. So across an import,
 //! the history proves nothing: no version is dropped or overwritten, no client stays, and nothing is merged.
 //! Its generation is marked as a stand-in. An earlier release's is known only by its copy, or as a node's last import,
-//! which the other node notes.
+//! which the other node notes, and tells a disk that has replaced the importer's.
 
 use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::{BlockSet, Mark, Record, Set, SetOp, VersionId};
@@ -59,7 +59,17 @@ impl Versions {
         self.peers_import = import;
     }
 
-    fn noted_import_of_peer(&self) -> Option<Tip> {
+    /// What the peer has noted of an import here, which this disk may not know of. A later import tells more.
+    pub(crate) fn hear_of_noted_import(&mut self, import: &Tip) {
+        let depth = |tip: &Tip| tip.newest().map(|it| it.depth);
+        let known = [self.own_import(), self.noted_import_of_peer()];
+        if known.iter().flatten().all(|it| depth(it) < depth(import)) && !self.memo().disk_is_out()
+        {
+            notes::save(self.log.store_mut(), PEERS_IMPORT, import);
+        }
+    }
+
+    pub(crate) fn noted_import_of_peer(&self) -> Option<Tip> {
         notes::load(self.contents().note(PEERS_IMPORT)).ok()
     }
 

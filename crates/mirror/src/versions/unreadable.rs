@@ -69,11 +69,10 @@ impl Versions {
         }
     }
 
-    /// These blocks of the volume are about to be written. News that waits for the next pass over the holes
-    /// would not last until then, since it is only a count.
+    /// These blocks of the volume are about to be written. After that, nothing can show that the peer still had
+    /// them, and the next pass over the holes would find no news.
     pub(super) fn audit_holes_under(&mut self, blocks: Range<u32>) {
-        let lost = self.set(Set::Lost(self.volume()));
-        if lost.intersects(blocks) && lost.ranges().any(|it| self.may_be_only_here(it)) {
+        if self.set(Set::Lost(self.volume())).intersects(blocks) {
             self.audit_holes(true);
         }
     }

@@ -32,9 +32,17 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
     let store = Store::open(&args.from, &Settings::access(&directory)?)?;
     let catalogue = match &args.backup {
         Some(name) => Catalogue::load_chain(&store, name)?,
-        None => Survey::take(&store)?
-            .into_catalogue_with_every_head()
-            .context("nothing was restored")?,
+        None => {
+            let survey = Survey::take(&store)?;
+            survey.check_no_head_is_lost(&store).context("nothing was restored")?;
+            for name in survey.possible_heads(&store)? {
+                eprintln!(
+                    "WARNING: backup {name} may have writes that the others lack, but has no record. It is unfinished, \
+                     or its record is lost; if so, put that back and restore again."
+                );
+            }
+            survey.catalogue
+        }
     };
     let record = catalogue.choose(args.backup.as_deref()).context("nothing was restored")?;
     let (name, bytes) = (&record.plan.name, record.plan.size_bytes);

@@ -227,6 +227,8 @@ fn out_of_reach(reports: &[&Report]) -> Option<&'static str> {
         Some("a disk is old or empty, and nothing shows that another has its acknowledged writes")
     } else if any(|it| it.status.state == State::Failed && !it.status.linked) {
         Some("a disk is out of service in a cut, and may have writes that the other lacks")
+    } else if reports.iter().filter(|it| it.status.state == State::Failed).count() > 1 {
+        Some("both disks are out of service")
     } else if any(|it| it.status.state == State::Failed) && any(|it| it.has(REPLICA_HELD)) {
         Some("a disk is out of service, and a replica has writes that the volume lacks")
     } else {
