@@ -14,4 +14,3 @@ These are not yet checked independently.
 | Test | Change | Why |
 |---|---|---|
 | The oracle's "gives up a snapshot with room" | A diverged node may also give one up while one batch would reach into its reserve. The simulator works that out from the measurement that it gave the node, and from the store's used and spare bytes | Schedule 6000000000067 (`--swarm --with trims,impatience,growth`) gave up two snapshots for a fetch, on a disk with no free block. The oracle knew of a lack of room only from ENOSPC or `DISK_FULL`. A fetch that stops at the reserve meets no ENOSPC, and since Q95 what can be given up counts as room, so the node must not say `DISK_FULL`. Before, the same loss passed after that notice, on any disk that had a limit |
-| `what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_disk` | Before a gets its new disk, b's status must show that it saw a go. If not, a is started and killed again. All that it asserts is the same | It failed once in CI: b reported a's new disk as a loss, and a refused the snapshot. That is right if b stood still as a was killed, since a may then have sold alone. A pause of 650 ms there gives the same report. In CI the pause can have been at most 136 ms, and pauses of up to 120 ms did not repeat it, so this cause is inferred |
