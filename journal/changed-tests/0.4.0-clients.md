@@ -1,7 +1,7 @@
 # Changed tests of 0.4.0: the clients' pools
 
 All are unit tests. The first two followed [the new quota](../client-bounds.md), and an independent tester has checked them: both were outdated, and the second is as strict.
-The first had become slightly weaker, since its client of 4 KiB passed without the reserve. That client now asks for 64 KiB. The third is not yet checked independently.
+The first had become slightly weaker, since its client of 4 KiB passed without the reserve. That client now asks for 64 KiB. Another tester found the third outdated, and as strict.
 
 | Test | Change |
 |---|---|

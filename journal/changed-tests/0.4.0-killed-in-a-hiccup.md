@@ -1,6 +1,6 @@
 # A hiccup as the only writer is killed
 
-Not yet checked independently.
+An independent tester agreed that its assumption was wrong, and that its demands are the same.
 
 `what_is_taken_and_released_in_a_cut_reaches_the_other_node_and_then_a_new_disk` failed once in a full run, and in 2 of 560 repeats on a busy machine. The pair reported a loss after the disk was replaced.
 

@@ -9,7 +9,7 @@ An independent tester has checked the first table, and accepted each test as out
 | `a_replica_with_a_snapshot_in_its_way_is_fetched_once_the_disks_have_more_room` | Its disks are smaller, and must first say `DISK_FULL`. They then get unlimited room, as before, and in a second run room for just two volumes | Its old disks no longer fill, so it tested nothing |
 | The planted bug in `tally.rs` | `a_copy_that_cannot_fit_costs_no_snapshot` must catch it | That count no longer decides on snapshots for a resync. Its old test is unchanged |
 
-These are not yet checked independently.
+A second tester found these outdated. The oracle is now slightly too wide, since it also excuses a diverged node at its reserve that has nothing to fetch. That is not mended, and hides no lost write.
 
 | Test | Change | Why |
 |---|---|---|

@@ -422,10 +422,11 @@ fn breaking_any_rule_of_the_paged_store_fails_the_model() {
             scope.spawn(move || notice(rule, 0));
         }
         // In format 8 that takes some 800 seeds, and `a_visit_to_what_is_not_settled_is_noticed` shows it at once.
-        let unsettled = (!has_twins()).then_some(VisitOnlyWhatIsSettled);
-        for rule in
-            unsettled.into_iter().chain([EnterAgainWhatIsOvertaken, ForfeitAfterRefusedSync])
-        {
+        if !has_twins() {
+            // No earlier seed notices it, and they take six minutes.
+            scope.spawn(move || notice(VisitOnlyWhatIsSettled, DEPOSIT_SEEDS + 2473));
+        }
+        for rule in [EnterAgainWhatIsOvertaken, ForfeitAfterRefusedSync] {
             scope.spawn(move || notice(rule, DEPOSIT_SEEDS));
         }
     });
