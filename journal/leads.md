@@ -75,6 +75,5 @@ From independent testers. None has been traced.
 - By reading, `holes_handed_over` may carry an inexact count into a meeting with less room.
 - Beside 829a8b69's daemon, one writer left 14 backups pinned.
 - Most incidents run with a patience of 30 ms. One that kills the only writer, and expects its peer not to say that it was down, [fails in a hiccup](changed-tests/0.4.0-killed-in-a-hiccup.md).
-- In the simulator, a running node's size fell as it got an empty disk: `replay 6000000200797 --swarm --with trims,impatience,growth`, and 6000000202818. That was 2 of 9,500 fresh schedules.
-  A third, `replay 6000000401528 --lasting --with trims,impatience,snapshots`, refuses an allocation on a disk with no room, which may be the oracle's gap.
+- In the simulator, `replay 6000000401528 --lasting --with trims,impatience,snapshots`, refuses an allocation on a disk with no room, which may be the oracle's gap.
 - A roll call skips writes that wait for the clients' pool. By reading, such a write on a node without a disk could land on a newer one.
