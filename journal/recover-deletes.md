@@ -16,7 +16,7 @@ Only the chosen one was built.
 | Seek a row's own values in conflicts and in changed files | It would keep most voids in the SQL. But it misses sums, encoded rows and compressed files, and a small number is found everywhere |
 | **Delete only if nothing that the loser wrote stays behind** | Chosen. On the volume, a row can only have gone to a change that gets SQL, one that gets none, a gap or another file. The last three are known without a search |
 
-An update that [may be another row with the same key](recover-updates.md) counts as a delete. [Three places](bugs/Q302-four-more-ways-to-put-a-sale-aside.md) were at first excused without proof.
+An update that [may be a new row with an old number](recover-updates.md) counts as a delete. [Three places](bugs/Q302-four-more-ways-to-put-a-sale-aside.md) were at first excused without proof.
 
 ## A sale that would be there twice
 
@@ -26,7 +26,7 @@ So at first it waited only if it had all that row's contents, or a value of it t
 
 That was wrong: [it doubled an amended line of a long sale](bugs/Q303-a-line-of-a-long-sale-is-doubled.md). Nothing tells a sale of 40 lines from a till of 40 sales, and a conflict is better than a wrong total.
 So a declared parent holds a new row of the same table back again, however many rows have it.
-An update that waits [counts too](bugs/Q305-a-held-overwrite-doubles-a-sale.md), with the values and parents that it would take from its row, and its key. So does [a delete with any other conflict](bugs/Q311-a-sale-is-doubled-beside-a-real-conflict.md).
+An update that waits [counts too](bugs/Q305-a-held-overwrite-doubles-a-sale.md), with the values and parents that it would take from its row. So does [a delete with any other conflict](bugs/Q311-a-sale-is-doubled-beside-a-real-conflict.md).
 
 Without a foreign key, the line of a long sale is still doubled. Its rows are those of `a_void_that_waits_keeps_out_only_the_rows_that_may_stand_for_it` under other names: 40 rows share a value, one goes, and one comes.
 So no rule on the rows passes both tests. These were weighed, and not built:
@@ -52,7 +52,7 @@ They were first kept in a map, which [grew with the purge](bugs/Q304-a-purge-tha
 ## The cost
 
 - If both sides have sold with one series of numbers, or the application logs to the volume, all the loser's deletes are conflicts. The operator enters the voids by hand, and a purge is left to its next run.
-- So are [some updates](recover-updates.md#the-cost).
+- So is an update of a numbered table's last rows, unless it is [a plain counter](bugs/Q301-a-held-counter-stops-a-till.md).
 - An update that went with a void, as of a stock, goes in while the void waits. So does a new row that shares no parent and no rare value with the row that it replaces, such as its JSON in an archive.
 - If sales have a foreign key to their till or their fare, one void that waits makes conflicts of all the new sales that share it.
 - If a delete waits, up to three more passes over the changes, one over the rows, a sort, and 40 MiB beside the sorter's. The time was not measured.

@@ -1,6 +1,6 @@
 # Q312: `recover` keeps a table's updates in memory
 
-Status: fixed
+Status: fixed for the values; the keys are still kept
 Found by: a review.
 
 ## How it showed
@@ -13,9 +13,9 @@ The search for reused keys kept a hash of every such value, and the suspects in 
 
 ## Fix
 
-It counts at most 4,096 different values of a column, for one table at a time. The suspects meet the rows that refer to them in a sorter. Memory keeps two bytes for each updated row, and one more for each change.
+The different values are counted in a sorter, so the verdicts are the same. Memory keeps the key of each updated row at a table's end, some tens of bytes, however wide the row is.
 
-**Cost:** one more pass and a sort, and 20 MiB beside the sorter's.
+**Cost:** if ten or more such rows are updated, one more pass and a sort, and 4 MiB beside the sorter's.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Q313: `recover` leaves sold seats free, and holds back plain sales
 
-Status: fixed, but for [some rows among the last numbers](../recover-updates.md#the-cost)
+Status: fixed, but for the last rows of a table whose key is one whole number
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -14,12 +14,10 @@ The fix of [Q302](Q302-four-more-ways-to-put-a-sale-aside.md) suspected every up
 
 ## Fix
 
-An update waits only [on grounds](../recover-updates.md#the-grounds), as Q302's cases have them.
-
-**Cost:** [Q26](Q26-a-payment-goes-to-another-sale.md) is open again for one sale that takes an old key in the middle of its table. That is rarer than a till with seats.
+A narrower rule came first, and both are now [undone](Q319-ordinary-updates-wait.md). Those last rows wait beside a log, as they did before either.
 
 ## Test
 
 `sold_seats_go_in_with_their_sales`, `a_stock_and_the_balances_of_cards_go_in_with_their_sales`, `the_sales_of_a_young_shift_go_in_though_the_winner_has_updated_it`.
 
-Expected to fail: `the_last_seats_go_in_with_their_sales_though_a_time_has_changed_too`.
+Expected to fail: two that begin `the_last_seats_go_in_with_their_sales`, and `an_update_that_only_fills_a_null_goes_in_beside_a_log`.

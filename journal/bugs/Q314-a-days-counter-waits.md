@@ -1,6 +1,6 @@
 # Q314: `recover` holds back a day's counter, and its till cannot sell
 
-Status: fixed
+Status: fixed, but for the last rows of a table whose key is one whole number
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -13,10 +13,10 @@ The tickets were numbered from 1 each day, and the cut spanned midnight. Or a cl
 
 ## Fix
 
-Few counters are suspects now. Each of those is judged alone, and may also end a run of new numbers that begins at 0 or 1.
-
-**Cost:** one more way for a new sale to pass for a counter.
+That suspicion is [undone](Q319-ordinary-updates-wait.md). Among those last rows only a plain counter goes in, as before.
 
 ## Test
 
 `a_counter_goes_in_though_it_began_again_or_a_clerk_signed_on_beside_it`.
+
+Expected to fail: `a_counter_that_began_again_goes_in_though_its_key_is_one_number`.

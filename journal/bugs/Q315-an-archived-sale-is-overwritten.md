@@ -13,9 +13,7 @@ The fix of [Q302](Q302-four-more-ways-to-put-a-sale-aside.md) tied only deletes 
 
 ## Fix
 
-Such an update waits for its copy, whatever speaks for its row, and the new rows that refer to it wait with it.
-
-**Cost:** a counter among the last numbers waits if a history table has its old state, and that row is in conflict.
+That rule is [undone](Q319-ordinary-updates-wait.md). An update among the last numbers waits for its copy again, whatever speaks for its row.
 
 ## Test
 

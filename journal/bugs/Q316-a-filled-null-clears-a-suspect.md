@@ -13,9 +13,7 @@ The fix of [Q302](Q302-four-more-ways-to-put-a-sale-aside.md) cleared every upda
 
 ## Fix
 
-Among a table's last numbers it stays a suspect, so the other side must not have written for it. It still goes in beside a log.
-
-**Cost:** such a payment is a conflict though the winner only filled in the card.
+That rule is [undone](Q319-ordinary-updates-wait.md). Such an update among a table's last numbers is a suspect again.
 
 ## Test
 

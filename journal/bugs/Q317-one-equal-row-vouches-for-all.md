@@ -1,6 +1,6 @@
 # Q317: one equal row makes `recover` trust a table that was filled again
 
-Status: fixed unless more than a tenth of the rows are equal
+Status: open
 Found by: an independent tester, before any release had it.
 
 ## How it showed
@@ -9,16 +9,12 @@ A side deleted Monday's 20 sales, and numbered Tuesday's from 1. The last two we
 
 ## Cause
 
-An unchanged row vouched for all below it.
+An unchanged row vouches for all below it, and a text key is never suspected.
 
 ## Fix
 
-It does not if nine rows are updated for each unchanged one, unless they are updated alike.
-
-**Cost:** true updates of nine rows in ten can wait.
+None. A rule distrusted a table with nine updated rows for each unchanged one. New fares or a full train look the same, so it was [undone](Q319-ordinary-updates-wait.md).
 
 ## Test
 
-`one_equal_row_does_not_vouch_for_a_table_that_was_filled_again`.
-
-Expected to fail: `many_equal_rows_do_not_vouch_for_a_table_that_was_filled_again`.
+Expected to fail: `one_equal_row_does_not_vouch_for_a_table_that_was_filled_again`, `many_equal_rows_do_not_vouch_for_a_table_that_was_filled_again`.

@@ -53,7 +53,7 @@ impl Conflict {
                 "the loser may only have moved this row, or one that it stands for, to a file or a row that gets no SQL"
             }
             Conflict::KeyMaybeReused => {
-                "one side may have deleted this row, or its parent, and given the key to another"
+                "one side may have deleted this row, or its parent, and given the number to another"
             }
             Conflict::Refused => {
                 "the winner's database refuses it, for a constraint, or a partition or a type that it lacks"

@@ -32,11 +32,9 @@ pub(crate) fn compare(
     progress: &Progress,
 ) -> Result<(Changes, Facts)> {
     let mut ties = Ties::new(plan, Suspects::find(plan, versions, scratch)?, scratch)?;
-    let (mut spool, mut conflicts, mut losers_doubts) =
-        (Spool::new(scratch)?, Vec::new(), Vec::new());
+    let (mut spool, mut conflicts) = (Spool::new(scratch)?, Vec::new());
     Walk::over(versions, |Walk { table, rows: [base, loser, winner], .. }| {
         progress.count();
-        let doubts = ties.suspects.next([base, loser, winner]);
         let base = if plan.has_base { base } else { winner };
         let is_change = loser != base && (plan.has_base || !loser.is_empty());
         if !is_change && winner == base {
@@ -45,19 +43,18 @@ pub(crate) fn compare(
         let compared = plan.tables.get(table).context("a temporary file is damaged")?;
         let rows = Rows::decode(table, [base, loser, winner]);
         if !is_change {
-            return ties.note(&rows, None, doubts);
+            return ties.note(&rows, None);
         }
         let (earlier, obstacle) = (marks.claim(compared, &rows), compared.obstacle_to(&rows));
         match earlier {
             // The two sides share it now, as if the base had it.
             Some(Conflict::Applied) => {
-                ties.note(&Rows::decode(table, [loser, loser, winner]), None, doubts)?
+                ties.note(&Rows::decode(table, [loser, loser, winner]), None)?
             }
-            _ => ties.note(&rows, Some(conflicts.len()), doubts)?,
+            _ => ties.note(&rows, Some(conflicts.len()))?,
         }
         conflicts.push(earlier.or(obstacle).or(judge([base, loser, winner])));
-        losers_doubts.push(doubts[0]);
         spool.add(&Rows::line(table, [base, loser, winner]))
     })?;
-    Ok((Changes { lines: spool.finish()?, conflicts }, ties.finish(losers_doubts)?))
+    Ok((Changes { lines: spool.finish()?, conflicts }, ties.finish()?))
 }

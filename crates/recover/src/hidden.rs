@@ -1,7 +1,7 @@
 //! Rows that the loser lacks, but may have put where the SQL does not reach.
 //!
 //! No comparison can tell a void from a move: the row may have been renamed, summed up or compressed.
-//! So the SQL removes a row, or overwrites one that may be another, only if it also brings everything else that the loser wrote.
+//! So the SQL removes a row only if it also brings everything else that the loser wrote.
 //!
 //! A new row that may stand for one that stays waits too, or one sale would be there twice.
 
@@ -11,7 +11,6 @@ use crate::change::{Changes, Conflict, Rows};
 use crate::likeness;
 use crate::lines::Lines;
 use crate::plan::{Compared, Plan};
-use crate::reuse::Waits;
 use crate::scratch::Scratch;
 use crate::ties::Facts;
 
@@ -44,21 +43,18 @@ fn is_left_behind(compared: &Compared<'_>, rows: &Rows, conflict: Option<Conflic
 
 impl Hidden<'_> {
     /// Whether the SQL would remove a row, or may put another in its place.
-    fn is_removal(&self, number: usize, rows: &Rows) -> bool {
-        let may_overwrite = match self.facts.doubts[number].waits {
-            Waits::Never | Waits::ForItsCopy => false,
-            Waits::BesideAGap => self.elsewhere == Elsewhere::Gap,
-            Waits::BesideAnything => true,
-        };
+    fn is_removal(&self, rows: &Rows) -> bool {
+        let suspects = &self.facts.suspects;
         rows.after.is_none()
             || (rows.before.is_some() && self.plan.tables[rows.table].may_be_remade)
-            || may_overwrite
+            || suspects.seems_to_overwrite(rows)
+            || (self.elsewhere == Elsewhere::Gap && suspects.may_overwrite(rows))
     }
 
     pub(crate) fn has_removals(&self, changes: &Changes) -> Result<bool> {
         let mut has_any = false;
-        changes.for_each(|number, rows, conflict| {
-            has_any |= conflict.is_none() && self.is_removal(number, rows);
+        changes.for_each(|_, rows, conflict| {
+            has_any |= conflict.is_none() && self.is_removal(rows);
             Ok(())
         })?;
         Ok(has_any)
@@ -82,7 +78,7 @@ impl Hidden<'_> {
         let mut removals = vec![false; changes.conflicts.len()];
         changes.for_each(|number, rows, conflict| {
             lacks_any |= is_left_behind(&self.plan.tables[rows.table], rows, conflict);
-            removals[number] = conflict.is_none() && self.is_removal(number, rows);
+            removals[number] = conflict.is_none() && self.is_removal(rows);
             Ok(())
         })?;
         if !lacks_any || !removals.contains(&true) {

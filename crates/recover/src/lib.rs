@@ -17,7 +17,7 @@
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
 //! | `value`, `lines`, `walk` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties`, `moves`, `reuse`, `counters`, `hidden`, `likeness`, `sieve` | Conflicts that come by way of another row |
+//! | `ties`, `moves`, `reuse`, `hidden`, `likeness`, `sieve` | Conflicts that come by way of another row |
 //! | `transaction`, `trial`, `applied` | The SQL, trying it on the winner's version, and the mark that it leaves |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
@@ -25,7 +25,6 @@ mod applied;
 pub mod case;
 mod change;
 mod compare;
-mod counters;
 mod engine;
 mod files;
 mod hidden;
@@ -184,10 +183,10 @@ fn sort_rows(
 ) -> Result<lines::Lines> {
     let (mut sorter, mut line) = (Sorter::new(scratch)?, Vec::new());
     if let Some((engine, catalogue)) = version {
-        engine.list_rows(&plan.selections(catalogue), &mut |number, rowid, row| {
+        engine.list_rows(&plan.selections(catalogue), &mut |number, row| {
             let compared = plan.tables.get(number).context("a row is of no table")?;
             ensure!(row.len() == compared.table.columns.len(), "a row has other columns");
-            walk::write_row(&mut line, number, compared, rowid, row);
+            walk::write_row(&mut line, number, compared, row);
             progress.count();
             sorter.add(&line)
         })?;

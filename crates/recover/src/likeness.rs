@@ -42,14 +42,9 @@ fn traits(plan: &Plan<'_>, number: usize, row: &Row) -> impl Iterator<Item = u64
     values(number, row).chain(parents)
 }
 
-/// What this change would take from its row, and the key by which other rows may name that.
-/// Any other value that an update keeps has gone nowhere.
+/// What this change would take from its row. A value that an update keeps has gone nowhere.
 fn lost_traits(plan: &Plan<'_>, rows: &Rows) -> impl Iterator<Item = u64> {
-    let mut after = rows.after.clone();
-    if let (Some(row), &[key]) = (&mut after, &plan.tables[rows.table].key[..]) {
-        row[key] = Value::Null;
-    }
-    let kept = Vec::from_iter(after.iter().flat_map(|it| traits(plan, rows.table, it)));
+    let kept = Vec::from_iter(rows.after.iter().flat_map(|it| traits(plan, rows.table, it)));
     let old = rows.before.iter().flat_map(|it| traits(plan, rows.table, it));
     old.filter(move |it| !kept.contains(it))
 }

@@ -72,6 +72,10 @@ impl Moves {
         all
     }
 
+    pub(crate) fn has_a_goal(&self) -> bool {
+        !self.own.is_empty()
+    }
+
     /// The contents that leave the table if this row is deleted or overwritten.
     pub(crate) fn departures(&self, rows: &Rows) -> impl Iterator<Item = String> {
         rows.before.iter().flat_map(|row| self.own.iter().map(|it| it.hash(row)))

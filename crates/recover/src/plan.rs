@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::change::{Conflict, Rows};
 use crate::engine::Selection;
-use crate::schema::{Catalogue, Index, Name, Sequence, Table, Upkeep};
+use crate::schema::{Catalogue, Index, Name, Table, Upkeep};
 use crate::value::Value;
 use crate::whereabouts::Whereabouts;
 
@@ -26,10 +26,10 @@ pub(crate) struct Compared<'a> {
     pub(crate) is_indexed: bool,
     /// The loser may have put its rows aside and begun again, so an update may be another row with the same key.
     pub(crate) may_be_remade: bool,
-    /// `AUTOINCREMENT` gives out its keys, or a sequence that neither cycles nor was restarted.
+    /// `AUTOINCREMENT` or a sequence has given out its keys, so none comes twice.
     pub(crate) has_fresh_keys: bool,
-    /// The last key that it has given out, on the side where that is lower.
-    pub(crate) last_key: Option<i64>,
+    /// Its key is a number that SQLite or the application may make by adding 1 to the highest.
+    pub(crate) reuses_keys: bool,
 }
 
 impl Compared<'_> {
@@ -167,21 +167,17 @@ impl<'a> Plan<'a> {
             let is_indexed = indexes.any(|it| it.may_be_made_from(table));
             let sole_key = (key.len() == 1 && obstacle != Some(Conflict::NoKey))
                 .then(|| &table.columns[key[0]]);
-            let sequence = sole_key.and_then(|it| it.sequence.as_ref());
-            let [old, sides @ ..] = [older, loser, winner]
-                .map(|it| it.sequence(table, sequence.unwrap_or(&table.name)));
-            let goes_on = |it: &Sequence| !it.cycles && old.is_none_or(|old| it.file == old.file);
             let has_fresh_keys = loser.last_rowid(table).is_some()
-                || (sequence.is_some() && sides.into_iter().flatten().all(goes_on));
-            let last_key = sides.into_iter().flatten().map(|it| it.last).min().flatten();
+                || sole_key.is_some_and(|it| it.sequence.is_some());
+            let reuses_keys = sole_key.is_some() && !has_fresh_keys;
             tables.push(Compared {
                 table,
                 key,
                 obstacle,
                 is_indexed,
                 may_be_remade,
+                reuses_keys,
                 has_fresh_keys,
-                last_key,
             });
         }
         let unlogged = versions.iter().flatten().flat_map(|it| &it.unlogged).map(Table::title);

@@ -1,149 +1,153 @@
 //! Keys that a side may have given to another row.
 //!
-//! A void and a new sale with the same key look like an update. The SQL would then overwrite the first sale, or
-//! book the other side's payment for it on the second. But most updates are just that, and if a seat, a stock or a
-//! counter waited while its sales went in, the till would fail. So an update waits only on one of these grounds:
+//! Without `AUTOINCREMENT`, SQLite numbers a new row one above the highest, and so may an application. A void of the last sale and
+//! a new sale then look like an update, and the other side's payment for the first would go to the second.
+//! An updated row is a *suspect* unless that side shows that it was never gone:
 //!
-//! - its number is among its table's last and comes from no sequence, or its sequence has gone back;
-//! - that side has replaced nearly all of its table;
-//! - that side has removed a row that refers to it.
+//! - it has kept a higher row of that table unchanged, or
+//! - it has updated many such rows, and this one has kept what tells them apart, and all that any other has kept, as when all prices rise, or
+//! - it has kept rows that refer to it, more than a new sale could repeat by chance.
 //!
-//! With a text or several columns for a key, nothing shows which rows are the last. Such a row is a *suspect*
-//! if no old row refers to it: the other side must not have written for it.
+//! Only the first is proof. So the others do not let the loser overwrite a row that it may have moved elsewhere.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 
-use crate::counters::Counters;
+use crate::change::Rows;
 use crate::lines::{Lines, Sorter};
-use crate::plan::{Compared, Plan};
+use crate::moves::Moves;
+use crate::plan::Plan;
 use crate::scratch::Scratch;
-use crate::sieve::{HASH_DIGITS, Recent, Sieve, hash};
-use crate::value::{self, Row, Value, loosely};
+use crate::sieve::{HASH_DIGITS, Recent, hash};
+use crate::value::{self, Row};
 use crate::walk::Walk;
 
 /// So many rows whose own keys could have come again too count as much as one whose key could not.
 const WITNESSES: usize = 10;
-/// The different values of a column are counted up to here.
-const MOST_VARIETY: usize = 4096;
 
-/// A table is replaced if so many rows are updated for each one that is unchanged, which may be so by chance.
-const UPDATES_PER_KEPT_ROW: u64 = 9;
-/// Fewer rows may all be updated on any day.
-const FEWEST_REPLACED: u64 = 10;
+/// A table's number, and a key of it.
+pub(crate) type Parent = (usize, i64);
 
-/// What has a hash, in the order in which they sort: a row that refers to a suspect, and then that suspect.
-const KEPT: char = 'a';
-const KEPT_WITH_A_FRESH_KEY: char = 'b';
-const REMOVED: char = 'c';
-const ADDED: char = 'd';
-const SUSPECT: char = 'e';
-
-/// When the loser's update gets no SQL, lest it overwrite a row that was put aside. Each includes those before it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Waits {
-    #[default]
-    Never,
-    /// A copy of the old row in another table is in conflict.
-    ForItsCopy,
-    BesideAGap,
-    /// Anything that the loser wrote is left behind.
-    BesideAnything,
+pub(crate) struct Suspects {
+    /// For each table, the columns that hold such a key through one foreign key or several, each with that key's table.
+    carriers: Vec<BTreeSet<(usize, usize)>>,
+    /// Whether the loser, and whether the winner, may have reused it.
+    sides: HashMap<Parent, [bool; 2]>,
+    /// For each table, its key's column, and the keys that the loser updated above the last row that it kept.
+    highest: HashMap<usize, (usize, HashSet<i64>)>,
+    /// The tables that gained and lost no row on the loser, while others gained some.
+    may_count: HashSet<usize>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Grounds {
-    #[default]
-    None,
-    Number,
-    /// The rows that refer to it may have been replaced too, by equal ones.
-    Replaced,
+fn number(value: &value::Value) -> Option<i64> {
+    String::from_utf8_lossy(&value::loosely(value)).trim().parse().ok()
 }
 
-/// Whether one side's update may be a delete and an insert.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Doubt {
-    grounds: Grounds,
-    /// The other side must not have written for the row.
-    pub(crate) is_suspect: bool,
-    pub(crate) waits: Waits,
+/// An updated row's key, and for each other column a hash of its value, and whether it has kept that.
+fn update(key: usize, rows: [&[u8]; 2]) -> Option<(i64, Vec<(u64, bool)>)> {
+    let [before, after] = rows.map(value::decode);
+    let columns = before.iter().zip(&after).enumerate().filter(|it| it.0 != key);
+    let columns = columns.map(|(_, (old, new))| (hash(new.bytes()), old == new));
+    Some((number(&before[key])?, columns.collect()))
 }
 
-impl Doubt {
-    /// Something that is no proof speaks for the row.
-    fn ease(&mut self) {
-        self.is_suspect = false;
-        self.waits = self.waits.min(Waits::BesideAGap);
+/// One side's updates above the last row of a table that it has kept.
+#[derive(Clone, Default)]
+struct Updates {
+    /// That row's place in the walk.
+    last_kept: u64,
+    /// By the columns that they have kept.
+    keys: HashMap<Vec<bool>, Vec<i64>>,
+    /// The most different values that one column has brought, and that one has kept.
+    variety: [usize; 2],
+}
+
+impl Updates {
+    fn may_be_named(&self) -> bool {
+        self.keys.values().map(Vec::len).sum::<usize>() >= WITNESSES
     }
 
-    fn weigh(&mut self, side: usize, children: &Children) {
-        let has_fresh_child =
-            children.has_a_fresh_one && (self.grounds, side) != (Grounds::Replaced, 0);
-        // No sale gets so many new rows, but a shift or a till does.
-        let is_busy = children.added >= WITNESSES;
-        if has_fresh_child || children.kept >= WITNESSES {
-            self.ease();
-        } else if children.has_lost_one && !is_busy {
-            (self.is_suspect, self.waits) = (true, Waits::BesideAnything);
-        } else if self.grounds == Grounds::None && (is_busy || children.kept > 0) {
-            self.ease();
+    /// A column has kept many different values, and more than any column has new ones. New rows in the
+    /// old ones' places would differ from each other in what is new about them.
+    fn are_named(&self) -> bool {
+        self.variety[1] >= WITNESSES.max(self.variety[0] + 1)
+    }
+
+    fn suspects(&self) -> impl Iterator<Item = i64> {
+        let is_kept = |at: usize| self.keys.keys().any(|it| it[at]);
+        let columns = self.keys.keys().next().map_or(0, Vec::len);
+        let kept = Vec::from_iter((0..columns).filter(|&at| is_kept(at)));
+        let groups = self.keys.iter();
+        groups
+            .filter(move |it| !self.are_named() || kept.iter().any(|&at| !it.0[at]))
+            .flat_map(|it| it.1.iter().copied())
+    }
+}
+
+/// A whole table's values are too many for memory, so they are counted in a sorter.
+fn count_varieties(
+    plan: &Plan<'_>,
+    versions: &[Lines; 3],
+    updated: &mut [[Updates; 2]],
+    scratch: &Scratch,
+) -> Result<()> {
+    let wanted = Vec::from_iter(updated.iter().map(|it| it.each_ref().map(Updates::may_be_named)));
+    if !wanted.as_flattened().contains(&true) {
+        return Ok(());
+    }
+    let (mut sorter, mut recent, mut place) = (Sorter::new(scratch)?, Recent::new(), 0);
+    Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
+        place += 1;
+        for (side, row) in sides.into_iter().enumerate() {
+            let is_update = !base.is_empty() && !row.is_empty() && row != base;
+            if !is_update || !wanted[table][side] || place < updated[table][side].last_kept {
+                continue;
+            }
+            let columns = update(plan.tables[table].key[0], [base, row]).unwrap_or_default().1;
+            for (at, (value, is_kept)) in columns.into_iter().enumerate() {
+                let slot = (table * 2 + side) * 2 + usize::from(is_kept);
+                if recent.admits(hash((slot, at, value))) {
+                    sorter.add(format!("{slot}.{at}.{value:0HASH_DIGITS$x}").as_bytes())?;
+                }
+            }
         }
+        Ok(())
+    })?;
+    let sorted = sorter.finish()?;
+    let (mut reader, mut last, mut count) = (sorted.read()?, String::new(), 0);
+    while let Some(line) = reader.line() {
+        let line = str::from_utf8(line)?;
+        if line != last {
+            count = if last.starts_with(&line[..line.len() - HASH_DIGITS]) { count + 1 } else { 1 };
+            let slot: usize = line.split('.').next().unwrap_or_default().parse()?;
+            let most = &mut updated[slot / 4][slot / 2 % 2].variety[slot % 2];
+            *most = count.max(*most);
+            line.clone_into(&mut last);
+        }
+        reader.advance()?;
     }
+    Ok(())
 }
 
-/// The rows that refer to an updated row.
-#[derive(Default)]
-struct Children {
-    /// By the side that has updated it.
-    kept: usize,
-    has_a_fresh_one: bool,
-    has_lost_one: bool,
-    /// By either side.
-    added: usize,
-}
-
-/// Columns that name a row of `origin`, through one foreign key or several.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Carrier {
-    origin: usize,
-    /// In ascending order.
-    of_origin: Vec<usize>,
-    columns: Vec<usize>,
-}
-
-impl Carrier {
-    fn name(&self, row: &Row) -> Option<u64> {
-        let part = |&at: &usize| {
-            let value = Some(&row[at]).filter(|it| **it != Value::Null)?;
-            Some(value::whole_number(value).ok_or_else(|| loosely(value)))
-        };
-        let parts = self.columns.iter().map(part).collect::<Option<Vec<_>>>()?;
-        Some(hash((self.origin, &self.of_origin, parts)))
-    }
-}
-
-fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<Carrier>> {
+fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<(usize, usize)>> {
     let mut links = Vec::new();
     for (child, table) in plan.tables.iter().map(|it| it.table).enumerate() {
-        links.extend(table.references.iter().filter_map(|it| {
-            let parent = plan.number_of(table, &it.parent)?;
-            let to = plan.tables[parent].table.positions(&it.to)?;
-            Some((child, table.positions(&it.columns)?, parent, to))
-        }));
+        for reference in &table.references {
+            let Some(parent) = plan.number_of(table, &reference.parent) else { continue };
+            links.extend(reference.columns.iter().zip(&reference.to).filter_map(|(own, to)| {
+                Some((child, table.column(own)?, parent, plan.tables[parent].table.column(to)?))
+            }));
+        }
     }
     let mut carriers = vec![BTreeSet::new(); plan.tables.len()];
     loop {
         let mut has_grown = false;
-        for (child, own, parent, to) in &links {
-            let mut columns = to.clone();
-            columns.sort_unstable();
-            let direct = Carrier { origin: *parent, of_origin: columns.clone(), columns };
-            for carrier in Vec::from_iter(carriers[*parent].iter().cloned().chain([direct])) {
-                let in_child = |at| own.get(to.iter().position(|it| it == at)?).copied();
-                if let Some(columns) = carrier.columns.iter().map(in_child).collect() {
-                    has_grown |= carriers[*child].insert(Carrier { columns, ..carrier });
-                }
+        for &(child, own, parent, to) in &links {
+            let is_key = plan.tables[parent].reuses_keys && plan.tables[parent].key == [to];
+            let carried = carriers[parent].iter().filter(|it: &&(usize, usize)| it.0 == to);
+            for origin in Vec::from_iter(carried.map(|it| it.1).chain(is_key.then_some(parent))) {
+                has_grown |= carriers[child].insert((own, origin));
             }
         }
         if !has_grown {
@@ -152,368 +156,154 @@ fn find_carriers(plan: &Plan<'_>) -> Vec<BTreeSet<Carrier>> {
     }
 }
 
-fn has_a_uuid(compared: &Compared<'_>, row: &Row) -> bool {
-    let is_uuid = |value: &Value| match value {
-        Value::Blob(bytes) => bytes.len() == 16,
-        _ => {
-            let parts = value.bytes().split(|&it| it == b'-');
-            parts.clone().map(<[u8]>::len).eq([8, 4, 4, 4, 12])
-                && parts.flatten().all(u8::is_ascii_hexdigit)
-        }
-    };
-    matches!(compared.key[..], [at] if is_uuid(&row[at]))
-}
-
-/// Whether the loser, and whether the winner, has updated this row.
-fn are_updates([base, sides @ ..]: [&[u8]; 3]) -> [bool; 2] {
-    sides.map(|it| !base.is_empty() && !it.is_empty() && it != base)
-}
-
-/// For each column of a table, the values that one side's updates have kept, and those that they have brought.
-#[derive(Default)]
-struct Variety(Vec<[HashSet<u64>; 2]>);
-
-impl Variety {
-    fn add(&mut self, before: &Row, after: &Row) {
-        self.0.resize_with(before.len(), Default::default);
-        for (sets, (old, new)) in self.0.iter_mut().zip(before.iter().zip(after)) {
-            let set = &mut sets[usize::from(old != new)];
-            if set.len() < MOST_VARIETY {
-                set.insert(hash(new.bytes()));
-            }
-        }
-    }
-
-    /// The columns that any update has kept, if one of them tells the rows apart better than all that is new.
-    /// New rows in the old ones' places would differ from each other in what is new about them.
-    fn kept_columns(self, key: &[usize]) -> Option<Vec<usize>> {
-        let of_the_new = self.0.iter().map(|it| it[1].len()).max()?;
-        let kept = (0..self.0.len()).filter(|at| !key.contains(at) && !self.0[*at][0].is_empty());
-        let names_them = |at: usize| self.0[at][0].len() >= WITNESSES.max(of_the_new + 1);
-        kept.clone().any(names_them).then(|| kept.collect())
-    }
-}
-
-/// What one side has done to the whole of one table. Updated rows are numbered from 0, through all tables.
-#[derive(Clone, Default)]
-struct Survey {
-    kept: u64,
-    updated: u64,
-    lost: u64,
-    gained: u64,
-    /// The first updated row above the last row that is unchanged.
-    first_of_the_last: usize,
-    /// A side's sequence stands below a key of the base. Its own value in the base says less, since a crash moves it on.
-    has_gone_back: bool,
-    /// The highest hidden rowid of an unchanged row. SQLite would have put no new row below that.
-    highest_rowid: Option<i64>,
-    /// If many rows are updated alike, as when all prices rise.
-    kept_columns: Option<Vec<usize>>,
-    /// It has lost no row and gained few, and the other tables' new rows explain its updates, as sales do a stock's.
-    follows_others: bool,
-}
-
-impl Survey {
-    fn is_replaced(&self) -> bool {
-        self.updated + self.lost >= FEWEST_REPLACED
-            && self.updated >= self.kept * UPDATES_PER_KEPT_ROW
-            && !self.follows_others
-    }
-
-    /// `None` if the row is taken for the same, whatever refers to it.
-    fn doubt(
-        &self,
-        compared: &Compared<'_>,
-        update: &Update<'_>,
-        new_values: &Sieve,
-    ) -> Option<Doubt> {
-        let Update { number, side, before, after, rowid } = *update;
-        let is_kept = |&at: &usize| before[at] == after[at];
-        let lost = (0..before.len()).filter(|at| !is_kept(at) && before[*at] != Value::Null);
-        let lost = Vec::from_iter(lost.map(|at| &before[at]));
-        let sole_key = Some(&compared.key).filter(|it| it.len() == 1).map(|it| &before[it[0]]);
-        let key = sole_key.and_then(value::whole_number);
-        let is_fresh = compared.has_fresh_keys && !self.has_gone_back;
-        let is_last = number >= self.first_of_the_last;
-        let has_stayed = rowid.is_some() && rowid < self.highest_rowid;
-        let is_alike = self.kept_columns.as_ref().is_some_and(|it| it.iter().all(is_kept));
-        // A sequence that was set back, and has passed its old end again, looks as if it had only risen.
-        let is_replaced = self.is_replaced()
-            && !lost.is_empty()
-            && if side == 0 {
-                !is_alike || (is_last && !has_stayed)
-            } else {
-                !is_alike && !is_fresh
-            };
-        let grounds = if has_a_uuid(compared, before) {
-            return None;
-        } else if is_replaced {
-            Grounds::Replaced
-        } else if is_fresh || has_stayed {
-            return None;
-        } else if key.is_some() && (is_last || (self.has_gone_back && key <= compared.last_key)) {
-            Grounds::Number
-        } else if lost.is_empty() || is_alike {
-            return None;
-        } else {
-            let is_suspect = !matches!(sole_key, Some(Value::Number(_)));
-            return Some(Doubt { is_suspect, ..Doubt::default() });
-        };
-        let is_a_state = self.follows_others
-            && self.gained == 0
-            && matches!(lost[..], [old] if !new_values.may_have(hash(loosely(old))));
-        let waits = if lost.is_empty() {
-            Waits::ForItsCopy
-        } else if is_a_state {
-            Waits::BesideAGap
-        } else {
-            Waits::BesideAnything
-        };
-        let mut doubt = Doubt { grounds, is_suspect: true, waits };
-        if is_alike && !is_replaced {
-            doubt.ease();
-        }
-        Some(doubt)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Update<'a> {
-    number: usize,
-    side: usize,
-    before: &'a Row,
-    after: &'a Row,
-    /// Its hidden one, if that is still the base's.
-    rowid: Option<i64>,
-}
-
-/// The loser's and the winner's, for each table. `None` if no row is updated.
-fn survey(
-    plan: &Plan<'_>,
-    versions: &[Lines; 3],
-    counters: &mut Counters,
-    new_values: &mut Sieve,
-) -> Result<Option<Vec<[Survey; 2]>>> {
-    let mut surveys = vec![<[Survey; 2]>::default(); plan.tables.len()];
-    let (mut number, mut current, mut varieties) = (0, 0, <[Variety; 2]>::default());
-    let close = |surveys: &mut [[Survey; 2]], table: usize, varieties: [Variety; 2]| {
-        for (survey, variety) in surveys.get_mut(table).into_iter().flatten().zip(varieties) {
-            survey.kept_columns = variety.kept_columns(&plan.tables[table].key);
-        }
-    };
-    Walk::over(versions, |walk| {
-        let Walk { table, key, rows: rows @ [base, sides @ ..], .. } = walk;
-        if table != current {
-            close(&mut surveys, current, std::mem::take(&mut varieties));
-            current = table;
-        }
-        let compared = &plan.tables[table];
-        counters.note(table, compared.table, number, [base, sides[0]]);
-        if base.is_empty() && !sides[0].is_empty() {
-            value::decode(sides[0]).iter().for_each(|it| new_values.add(hash(loosely(it))));
-        }
-        number += usize::from(are_updates(rows).contains(&true));
-        let has_gone_back = compared.has_fresh_keys
-            && !base.is_empty()
-            && value::decode(&key[1..]).first().and_then(value::whole_number) > compared.last_key;
-        for (side, survey) in surveys[table].iter_mut().enumerate() {
-            survey.has_gone_back |= has_gone_back;
-            if base.is_empty() {
-                survey.gained += u64::from(!sides[side].is_empty() && !compared.table.is_internal);
-            } else if sides[side].is_empty() {
-                survey.lost += 1;
-            } else if sides[side] != base {
-                survey.updated += 1;
-                varieties[side].add(&value::decode(base), &value::decode(sides[side]));
-            } else {
-                survey.kept += 1;
-                survey.highest_rowid = survey.highest_rowid.max(walk.kept_rowids()[side]);
-                // Only keys without a sign come in the order of their values.
-                if !key.contains(&b'-') {
-                    survey.first_of_the_last = number;
-                }
-            }
-        }
-        Ok(())
-    })?;
-    close(&mut surveys, current, varieties);
-    for side in 0..2 {
-        let gained: u64 = surveys.iter().map(|it| it[side].gained).sum();
-        for it in surveys.iter_mut().map(|it| &mut it[side]) {
-            // One sale may take two seats.
-            it.follows_others = it.lost == 0
-                && it.gained * UPDATES_PER_KEPT_ROW <= it.kept + it.updated
-                && 2 * (gained - it.gained) >= it.updated;
-        }
-    }
-    Ok(Some(surveys).filter(|_| number > 0))
-}
-
-pub(crate) struct Suspects {
-    /// For each table, what it refers to.
-    carriers: Vec<BTreeSet<Carrier>>,
-    /// For each table, its own columns that others refer to.
-    names: Vec<BTreeSet<Carrier>>,
-    /// It has the names of all suspects.
-    sieve: Sieve,
-    /// The loser's and the winner's, for each row that either has updated.
-    doubts: Vec<[Doubt; 2]>,
-    next: usize,
-}
-
 impl Suspects {
     pub(crate) fn find(
         plan: &Plan<'_>,
         versions: &[Lines; 3],
         scratch: &Scratch,
     ) -> Result<Suspects> {
-        let (carriers, mut names) = (find_carriers(plan), vec![BTreeSet::new(); plan.tables.len()]);
-        for it in carriers.iter().flatten() {
-            names[it.origin].insert(Carrier { columns: it.of_origin.clone(), ..it.clone() });
-        }
-        let mut suspects =
-            Suspects { carriers, names, sieve: Sieve::default(), doubts: Vec::new(), next: 0 };
-        // A value that the loser has overwritten, and that is in one of its new rows, may have moved there.
-        let (mut counters, mut new_values) = (Counters::default(), Sieve::default());
-        let Some(surveys) = survey(plan, versions, &mut counters, &mut new_values)? else {
-            return Ok(suspects);
+        let mut suspects = Suspects {
+            carriers: find_carriers(plan),
+            sides: HashMap::new(),
+            highest: HashMap::new(),
+            may_count: HashSet::new(),
         };
-        let mut sorter = Sorter::new(scratch)?;
-        suspects.add_updates(plan, versions, &surveys, &new_values, &mut sorter)?;
-        drop(new_values);
-        if !suspects.sieve.is_empty() {
-            suspects.add_children(plan, versions, &mut sorter)?;
-            suspects.weigh_children(&sorter.finish()?)?;
+        let parents = BTreeSet::from_iter(suspects.carriers.iter().flatten().map(|it| it.1));
+        if plan.has_base && plan.tables.iter().any(|it| it.reuses_keys) {
+            suspects.add_highest_updates(plan, versions, scratch)?;
         }
-        for number in counters.finish() {
-            let doubt = &mut suspects.doubts[number][0];
-            doubt.waits = doubt.waits.min(Waits::ForItsCopy);
+        if !suspects.sides.is_empty() {
+            suspects.clear_by_witnesses(plan, versions)?;
+        }
+        let moves = Moves::all(plan);
+        for (&table, (_, keys)) in &suspects.highest {
+            // What refers to such a row waits with it.
+            for &key in
+                keys.iter().filter(|_| parents.contains(&table) && moves[table].has_a_goal())
+            {
+                suspects.sides.entry((table, key)).or_default()[0] = true;
+            }
         }
         Ok(suspects)
     }
 
-    fn add_updates(
+    fn add_highest_updates(
         &mut self,
         plan: &Plan<'_>,
         versions: &[Lines; 3],
-        surveys: &[[Survey; 2]],
-        new_values: &Sieve,
-        sorter: &mut Sorter,
+        scratch: &Scratch,
     ) -> Result<()> {
-        Walk::over(versions, |walk| {
-            let Walk { table, rows: rows @ [base, sides @ ..], .. } = walk;
-            let updates = are_updates(rows);
-            if !updates.contains(&true) {
+        let (mut updated, mut place) = (vec![<[Updates; 2]>::default(); plan.tables.len()], 0);
+        let (mut steady, mut has_new_rows) = (HashSet::from_iter(0..plan.tables.len()), false);
+        Walk::over(versions, |Walk { table, key, rows: [base, sides @ ..] }| {
+            place += 1;
+            if base.is_empty() != sides[0].is_empty() {
+                steady.remove(&table);
+                has_new_rows |= base.is_empty();
+            }
+            if base.is_empty() || !plan.tables[table].reuses_keys {
                 return Ok(());
             }
-            let (number, before) = (self.doubts.len(), &value::decode(base));
-            let mut doubts = [Doubt::default(); 2];
-            for side in (0..2).filter(|&it| updates[it]) {
-                let (after, rowid) = (&value::decode(sides[side]), walk.kept_rowids()[side]);
-                let update = Update { number, side, before, after, rowid };
-                let Some(doubt) =
-                    surveys[table][side].doubt(&plan.tables[table], &update, new_values)
-                else {
-                    continue;
-                };
-                doubts[side] = doubt;
-                for name in self.names[table].iter().filter_map(|it| it.name(before)) {
-                    self.sieve.add(name);
-                    let hash = hash((name, side));
-                    sorter
-                        .add(format!("{hash:0HASH_DIGITS$x}{SUSPECT}{side}{number}").as_bytes())?;
-                }
-            }
-            self.doubts.push(doubts);
-            Ok(())
-        })
-    }
-
-    fn add_children(
-        &self,
-        plan: &Plan<'_>,
-        versions: &[Lines; 3],
-        sorter: &mut Sorter,
-    ) -> Result<()> {
-        let mut recent = Recent::new();
-        let mut add = |name: u64, side: usize, role: char| {
-            let parent = hash((name, side));
-            if recent.admits(hash((parent, role))) {
-                sorter.add(format!("{parent:0HASH_DIGITS$x}{role}").as_bytes())?;
-            }
-            anyhow::Ok(())
-        };
-        Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
-            if self.carriers[table].is_empty() {
-                return Ok(());
-            } else if base.is_empty() {
-                for new in sides.into_iter().filter(|it| !it.is_empty()) {
-                    for name in self.referred_to_by(table, &value::decode(new)) {
-                        (0..2).try_for_each(|side| add(name, side, ADDED))?;
-                    }
-                }
-                return Ok(());
-            }
-            let (compared, row) = (&plan.tables[table], value::decode(base));
-            // A reference that may be null can leave and come back while its row stays.
-            let could_come_again = !(compared.has_fresh_keys || has_a_uuid(compared, &row))
-                || self.carriers[table]
-                    .iter()
-                    .flat_map(|it| &it.columns)
-                    .any(|at| compared.key.contains(at) || !compared.table.columns[*at].not_null);
-            let kept = if could_come_again { KEPT } else { KEPT_WITH_A_FRESH_KEY };
-            for name in self.referred_to_by(table, &row) {
-                for side in (0..2).filter(|&it| sides[it] == base || sides[it].is_empty()) {
-                    add(name, side, if sides[side] == base { kept } else { REMOVED })?;
+            for (row, updated) in sides.into_iter().zip(&mut updated[table]) {
+                // Only keys without a sign come in the order of their values.
+                if row == base && !key.contains(&b'-') {
+                    *updated = Updates { last_kept: place, ..Updates::default() };
+                } else if row != base
+                    && !row.is_empty()
+                    && let Some((key, columns)) = update(plan.tables[table].key[0], [base, row])
+                {
+                    updated
+                        .keys
+                        .entry(columns.iter().map(|it| it.1).collect())
+                        .or_default()
+                        .push(key);
                 }
             }
             Ok(())
-        })
-    }
-
-    fn weigh_children(&mut self, sorted: &Lines) -> Result<()> {
-        let (mut reader, mut current) = (sorted.read()?, String::new());
-        let mut children = Children::default();
-        while let Some(line) = reader.line() {
-            let (hash, role) = str::from_utf8(line)?.split_at(HASH_DIGITS);
-            if hash != current {
-                hash.clone_into(&mut current);
-                children = Children::default();
+        })?;
+        if has_new_rows {
+            self.may_count = steady;
+        }
+        count_varieties(plan, versions, &mut updated, scratch)?;
+        for (table, sides) in updated.into_iter().enumerate() {
+            if !sides[0].keys.is_empty() {
+                let keys = sides[0].keys.values().flatten().copied().collect();
+                self.highest.insert(table, (plan.tables[table].key[0], keys));
             }
-            children.kept += usize::from(role.starts_with([KEPT, KEPT_WITH_A_FRESH_KEY]));
-            children.has_a_fresh_one |= role.starts_with(KEPT_WITH_A_FRESH_KEY);
-            children.has_lost_one |= role.starts_with(REMOVED);
-            children.added += usize::from(role.starts_with(ADDED));
-            if let Some((side, number)) = role.strip_prefix(SUSPECT).map(|it| it.split_at(1)) {
-                let side = side.parse::<usize>()?;
-                self.doubts[number.parse::<usize>()?][side].weigh(side, &children);
+            for (side, updates) in sides.iter().enumerate() {
+                for key in updates.suspects() {
+                    self.sides.entry((table, key)).or_default()[side] = true;
+                }
             }
-            reader.advance()?;
         }
         Ok(())
     }
 
-    /// The loser's and the winner's. It must be asked for each key of a walk, in turn.
-    pub(crate) fn next(&mut self, rows: [&[u8]; 3]) -> [Doubt; 2] {
-        if !are_updates(rows).contains(&true) {
-            return [Doubt::default(); 2];
+    fn clear_by_witnesses(&mut self, plan: &Plan<'_>, versions: &[Lines; 3]) -> Result<()> {
+        let mut witnesses = HashMap::<Parent, [usize; 2]>::new();
+        Walk::over(versions, |Walk { table, rows: [base, sides @ ..], .. }| {
+            if base.is_empty() || self.carriers[table].is_empty() {
+                return Ok(());
+            }
+            let compared = &plan.tables[table];
+            // A reference that may be null can leave and come back while its row stays.
+            let could_come_again = !compared.has_fresh_keys
+                || self.carriers[table].iter().any(|&(at, _)| {
+                    compared.key.contains(&at) || !compared.table.columns[at].not_null
+                });
+            for parent in self.referred_to_by(table, &value::decode(base)) {
+                let counts = witnesses.entry(parent).or_default().iter_mut().zip(sides);
+                counts
+                    .filter(|it| it.1 == base)
+                    .for_each(|it| *it.0 += if could_come_again { 1 } else { WITNESSES });
+            }
+            Ok(())
+        })?;
+        for (parent, counts) in witnesses {
+            self.sides
+                .entry(parent)
+                .and_modify(|it| *it = [0, 1].map(|side| it[side] && counts[side] < WITNESSES));
         }
-        self.next += 1;
-        self.doubts[self.next - 1]
+        self.sides.retain(|_, it| it.contains(&true));
+        Ok(())
     }
 
-    /// The names of the suspects that this row refers to, and of a few other rows.
-    pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = u64> {
-        self.sift(&self.carriers[table], row)
+    /// Whether this update of the loser's may be a delete and an insert.
+    pub(crate) fn may_overwrite(&self, rows: &Rows) -> bool {
+        self.highest
+            .get(&rows.table)
+            .zip(rows.before.as_ref())
+            .is_some_and(|((at, keys), row)| number(&row[*at]).is_some_and(|it| keys.contains(&it)))
     }
 
-    /// Those by which others refer to this row, if it may be a suspect.
-    pub(crate) fn names_of(&self, table: usize, row: &Row) -> impl Iterator<Item = u64> {
-        self.sift(&self.names[table], row)
+    /// It may be, and nothing speaks against that.
+    pub(crate) fn seems_to_overwrite(&self, rows: &Rows) -> bool {
+        let key = self.highest.get(&rows.table).zip(rows.before.as_ref());
+        key.and_then(|((at, _), row)| self.of(rows.table, &row[*at])).is_some_and(|it| it.1[0])
+            && !self.is_counter(rows)
     }
 
-    fn sift(&self, carriers: &BTreeSet<Carrier>, row: &Row) -> impl Iterator<Item = u64> {
-        let carriers = carriers.iter().filter(|_| !self.sieve.is_empty());
-        carriers.filter_map(|it| it.name(row)).filter(|&it| self.sieve.may_have(it))
+    /// One whole number has risen beside new rows elsewhere. Held back, it would give out their numbers again.
+    fn is_counter(&self, rows: &Rows) -> bool {
+        let Some((before, after)) = rows.before.as_ref().zip(rows.after.as_ref()) else {
+            return false;
+        };
+        let changed = Vec::from_iter(before.iter().zip(after).filter(|it| it.0 != it.1));
+        let has_risen = |old, new| number(old).is_some_and(|old| number(new) > Some(old));
+        self.may_count.contains(&rows.table)
+            && matches!(changed[..], [(old, new)] if has_risen(old, new))
+    }
+
+    pub(crate) fn referred_to_by(&self, table: usize, row: &Row) -> impl Iterator<Item = Parent> {
+        let carriers = self.carriers[table].iter().filter(|_| !self.sides.is_empty());
+        let parents =
+            carriers.filter_map(|&(column, parent)| Some((parent, number(&row[column])?)));
+        parents.filter(|it| self.sides.contains_key(it))
+    }
+
+    /// Whether the loser, and whether the winner, may have reused this row's key.
+    pub(crate) fn of(&self, table: usize, key: &value::Value) -> Option<(Parent, [bool; 2])> {
+        let parent = (table, number(Some(key).filter(|_| !self.sides.is_empty())?)?);
+        Some((parent, *self.sides.get(&parent)?))
     }
 }

@@ -31,10 +31,6 @@ impl Catalogue {
         self.sequences.iter().find(|it| it.database.is_none() && it.name == table.name)?.last
     }
 
-    pub(crate) fn sequence(&self, beside: &Table, name: &Name) -> Option<&Sequence> {
-        self.sequences.iter().find(|it| it.database == beside.database && it.name == *name)
-    }
-
     pub(crate) fn index(&self, like: &Index) -> Option<&Index> {
         self.indexes.iter().find(|it| it.name == like.name)
     }
@@ -49,9 +45,6 @@ pub(crate) struct Sequence {
     pub(crate) last: Option<i64>,
     #[serde(default)]
     pub(crate) cycles: bool,
-    /// PostgreSQL gives it another whenever it is restarted.
-    #[serde(default)]
-    pub(crate) file: u32,
 }
 
 /// One of SQLite's that the database does not keep up to date by itself, such as a full-text index.
@@ -111,9 +104,6 @@ pub(crate) struct Table {
     #[serde(default)]
     pub(crate) has_hidden_ties: bool,
     pub(crate) has_primary_key: bool,
-    /// SQLite numbers its rows, and no column shows or sets that number.
-    #[serde(default)]
-    pub(crate) has_hidden_rowids: bool,
     pub(crate) references: Vec<Reference>,
     #[serde(default)]
     pub(crate) is_partitioned: bool,

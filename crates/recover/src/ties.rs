@@ -15,7 +15,7 @@ use crate::change::{Conflict, Rows};
 use crate::lines::{Lines, Sorter};
 use crate::moves::Moves;
 use crate::plan::Plan;
-use crate::reuse::{Doubt, Suspects, Waits};
+use crate::reuse::Suspects;
 use crate::schema::SpeltAlike;
 use crate::scratch::Scratch;
 use crate::value::{Row, Value, loosely};
@@ -116,19 +116,20 @@ struct TableTies {
     provides: Vec<Holder>,
     needs: Vec<Holder>,
     moves: Moves,
+    /// The column of its key, if that may be given out again.
+    reusable_key: Option<usize>,
 }
 
 pub(crate) struct Ties {
     tables: Vec<TableTies>,
-    pub(crate) suspects: Suspects,
+    suspects: Suspects,
     facts: Sorter,
 }
 
 /// Each topic's causes and dependants.
 pub(crate) struct Facts {
     lines: Lines,
-    /// For each change.
-    pub(crate) doubts: Vec<Doubt>,
+    pub(crate) suspects: Suspects,
 }
 
 impl Ties {
@@ -167,6 +168,7 @@ impl Ties {
             let is_integer =
                 |&at: &usize| compared.table.columns[at].kind.to_lowercase().contains("int");
             let has_one_spelling = compared.key.iter().all(is_integer);
+            ties.reusable_key = compared.reuses_keys.then(|| compared.key[0]);
             ties.provides = sets
                 .filter(|it| {
                     it.columns != compared.key || !has_one_spelling || referred_to.contains(&it.set)
@@ -177,12 +179,7 @@ impl Ties {
     }
 
     /// For each row that either side changed. It has a number if the loser did.
-    pub(crate) fn note(
-        &mut self,
-        rows: &Rows,
-        change: Option<usize>,
-        [by_loser, by_winner]: [Doubt; 2],
-    ) -> Result<()> {
+    pub(crate) fn note(&mut self, rows: &Rows, change: Option<usize>) -> Result<()> {
         let (ties, table) = (&self.tables[rows.table], rows.table);
         // A cause without a change always holds.
         let mut add = |topic: Topic, value: &Option<Held>, role, change: Option<usize>| {
@@ -221,13 +218,11 @@ impl Ties {
             }
         }
         let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
-        let of_key = |hash: u64| held(format!("{hash:x}"));
-        let mut may_have_a_copy = false;
+        let of_key = |(table, key)| held(format!("{table}.{key}"));
         if change.is_some() {
-            if rows.after.is_none() || by_loser.waits >= Waits::ForItsCopy {
+            if rows.after.is_none() || self.suspects.may_overwrite(rows) {
                 for departure in ties.moves.departures(rows).map(held) {
                     add(Topic::Moved, &departure, DEPENDANT, change)?;
-                    may_have_a_copy = true;
                     if rows.after.is_none() && rows.winner.is_some() {
                         add(Topic::Unmoved, &departure, CAUSE, change)?;
                     }
@@ -252,22 +247,21 @@ impl Ties {
         for parent in winners.flat_map(|it| self.suspects.referred_to_by(table, it)) {
             add(Topic::Claimed, &of_key(parent), CAUSE, None)?;
         }
-        for own in rows.before.iter().flat_map(|it| self.suspects.names_of(table, it)) {
-            if by_winner.is_suspect && rows.winner != rows.before {
+        let key = rows.before.as_ref().zip(ties.reusable_key).map(|(row, at)| &row[at]);
+        if let Some((own, [by_loser, by_winner])) = key.and_then(|it| self.suspects.of(table, it)) {
+            if by_winner && rows.winner != rows.before {
                 add(Topic::Reused, &of_key(own), CAUSE, None)?;
             }
-            if by_loser.is_suspect && change.is_some() {
+            if by_loser && change.is_some() {
                 add(Topic::Reused, &of_key(own), CAUSE, change)?;
                 add(Topic::Claimed, &of_key(own), DEPENDANT, change)?;
-            } else if may_have_a_copy && rows.after.is_some() && rows.winner == rows.before {
-                add(Topic::Reused, &of_key(own), CAUSE, change)?;
             }
         }
         Ok(())
     }
 
-    pub(crate) fn finish(self, doubts: Vec<Doubt>) -> Result<Facts> {
-        Ok(Facts { lines: self.facts.finish()?, doubts })
+    pub(crate) fn finish(self) -> Result<Facts> {
+        Ok(Facts { lines: self.facts.finish()?, suspects: self.suspects })
     }
 }
 

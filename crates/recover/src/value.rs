@@ -88,11 +88,6 @@ pub(crate) fn loosely(value: &Value) -> Vec<u8> {
     }
 }
 
-/// Also if it is a text, or has leading zeros.
-pub(crate) fn whole_number(value: &Value) -> Option<i64> {
-    String::from_utf8_lossy(&loosely(value)).trim().parse().ok()
-}
-
 /// Fit for a terminal.
 pub(crate) fn printable(text: &str) -> String {
     let shown = |it: char| if it.is_control() { it.escape_default().collect() } else { it.into() };

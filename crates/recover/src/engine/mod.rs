@@ -24,8 +24,7 @@ pub(crate) struct Selection<'a> {
     pub(crate) columns: Vec<Option<&'a Column>>,
 }
 
-/// A table's number, the row's hidden rowid if it has one, and its values.
-pub(crate) type RowSink<'a> = dyn FnMut(usize, Option<i64>, &[Value]) -> Result<()> + 'a;
+pub(crate) type RowSink<'a> = dyn FnMut(usize, &[Value]) -> Result<()> + 'a;
 
 /// What a transaction is about.
 pub(crate) struct Scope<'a> {

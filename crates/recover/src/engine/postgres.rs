@@ -326,7 +326,6 @@ impl Engine for Postgres {
                 let Selection { number, columns, .. } = here.get(at).context("no such table")?;
                 sink(
                     *number,
-                    None,
                     &Vec::from_iter(
                         columns.iter().zip(fields).map(|it| value(*it.0, it.1, encoding)),
                     ),

@@ -79,7 +79,7 @@ WHERE t.relkind IN ('r', 'p') AND t.relpersistence <> 't' AND (NOT t.relispartit
 UNION ALL
 SELECT 'prepared', gid FROM pg_prepared_xacts WHERE database = current_database()
 UNION ALL
-SELECT 'sequence', json_build_object('name', name, 'last', pg_sequence_last_value(oid), 'cycles', seqcycle, 'file', relfilenode::int8)::text
+SELECT 'sequence', json_build_object('name', name, 'last', pg_sequence_last_value(oid), 'cycles', seqcycle)::text
 FROM pg_class JOIN names USING (oid) JOIN pg_sequence ON seqrelid = oid WHERE relpersistence <> 't'
 UNION ALL
 SELECT 'view', name::text FROM pg_class JOIN names USING (oid) WHERE relkind = 'm' AND relispopulated

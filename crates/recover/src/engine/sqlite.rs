@@ -123,7 +123,6 @@ impl Sqlite {
             name: Name::clone(name),
             last: rows.get(&name.table).copied().flatten(),
             cycles: false,
-            file: 0,
         };
         Ok(tables.iter().map(sequence).collect())
     }
@@ -191,17 +190,15 @@ impl Engine for Sqlite {
     fn list_rows(&self, selections: &[Selection<'_>], sink: &mut RowSink<'_>) -> Result<()> {
         let queries = selections.iter().map(|Selection { number, table, columns }| {
             let columns = Vec::from_iter(columns.iter().map(|it| self.expression(*it))).join(", ");
-            let rowid = if table.has_hidden_rowids { "t._rowid_" } else { "'-'" };
             format!(
-                "SELECT {number}, {rowid}, {columns} FROM {} AS t NOT INDEXED;\n",
+                "SELECT {number}, {columns} FROM {} AS t NOT INDEXED;\n",
                 sqlite_frame::name(&table.name)
             )
         });
         self.run(sandbox::script(&String::from_iter(queries))?, &mut |line| {
             let mut fields = line.split(|&it| it == b'\t');
             let number = str::from_utf8(fields.next().unwrap_or_default())?.parse()?;
-            let rowid = str::from_utf8(fields.next().unwrap_or_default())?.parse().ok();
-            sink(number, rowid, &fields.map(|it| self.parse(it)).collect::<Result<Vec<_>>>()?)
+            sink(number, &fields.map(|it| self.parse(it)).collect::<Result<Vec<_>>>()?)
         })
     }
 

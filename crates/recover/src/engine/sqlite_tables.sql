@@ -12,10 +12,6 @@ SELECT json_object(
     'name', json_object('schema', 'main', 'table', t.name),
     'is_internal', json(iif(t.type = 'shadow', 'true', 'false')),
     'has_primary_key', json(iif(EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk), 'true', 'false')),
-    'has_hidden_rowids', json(iif(NOT t.wr
-        AND NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE lower(name) = '_rowid_')
-        AND (EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk')
-            OR NOT EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk)), 'true', 'false')),
     'has_other_uniques', json(iif(EXISTS (
         SELECT 1 FROM pragma_index_list(t.name) AS i
         WHERE i."unique" AND (i.partial OR EXISTS (SELECT 1 FROM pragma_index_info(i.name) WHERE name IS NULL))
