@@ -13,7 +13,7 @@ The search for reused keys kept a hash of every such value, and the suspects in 
 
 ## Fix
 
-The different values are counted in a sorter, so the verdicts are the same. Memory keeps the key of each updated row at a table's end, some tens of bytes, however wide the row is.
+The different values are counted in a sorter, so the verdicts are the same. Memory keeps the key of each updated row at a table's end, some tens of bytes, and a byte for each column of each pattern of changed columns.
 
 **Cost:** if ten or more such rows are updated, one more pass and a sort, and 4 MiB beside the sorter's.
 

@@ -1,6 +1,6 @@
 # The search for a seed that notices a broken rule
 
-Not yet checked independently.
+A review accepted this: the seed lies within the old range, and the demands are the same.
 
 `format_7::the_rules` breaks each rule of the store, and searches up to 4,000 seeds for one on which the model fails. [Q333](../bugs/Q333-a-refused-step-of-the-map-strands-room.md) shifted the seeds, and the test ran into its six minutes.
 

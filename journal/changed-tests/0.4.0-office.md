@@ -1,6 +1,6 @@
 # Changed tests of 0.4.0: holes that are written over, and lost records
 
-Not yet checked independently.
+A review found these outdated, and as strict or stricter. Neither now writes over a hole whose block the peer still has.
 
 | Test | Change | Why |
 |---|---|---|

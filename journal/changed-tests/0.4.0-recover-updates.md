@@ -21,7 +21,7 @@ These had changed too, and are again as they were before Q302, which undoes both
 
 ## Changed with Q313
 
-Not yet checked independently. Both came with Q302, and show the part of that fix that [was undone](../bugs/Q313-sold-seats-stay-free.md).
+A review accepted these as open bugs, but found them less strict: an expected failure stops at its first case, and the number key has lost PostgreSQL. Both came with Q302, and show the part of that fix that [was undone](../bugs/Q313-sold-seats-stay-free.md).
 
 | Test | Change |
 |---|---|
@@ -30,7 +30,7 @@ Not yet checked independently. Both came with Q302, and show the part of that fi
 
 ## Changed with Q319
 
-Not yet checked independently. [The rule for updates was undone](../recover-updates.md), so these show what is open again. No history or check is dropped.
+A review found the same of these. [The rule for updates was undone](../recover-updates.md), so these show what is open again. Their later cases do not run until the first passes.
 
 | Test | Change |
 |---|---|

@@ -11,7 +11,7 @@ It now reads the replica from the disk as the command is given, as it does for a
 
 ## A replica that is read through the peer
 
-Not yet checked independently.
+A review accepted this. It goes by the failed disk, and not by whether the read was really passed on.
 
 Seed 952 of `schedules_that_leave_the_disks_full_or_broken_keep_every_promise` reported that A invented a copy. A's disk had failed, and its client asked for the replica that B lists.
 A passed the read on, and B gave what that replica held. The oracle knew only of replicas that are read on their own node.

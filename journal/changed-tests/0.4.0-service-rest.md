@@ -13,7 +13,7 @@ An independent tester checked these. The judge was too loose: it required neithe
 
 ## After two rules were undone
 
-[Q350](../bugs/Q350-a-seller-stops-for-a-node-that-cannot-sell.md) and [Q351](../bugs/Q351-a-strangers-answers-pass-for-sales.md) undid the rules behind the first two rows. These changes are not yet checked independently.
+[Q350](../bugs/Q350-a-seller-stops-for-a-node-that-cannot-sell.md) and [Q351](../bugs/Q351-a-strangers-answers-pass-for-sales.md) undid the rules behind the first two rows. A review accepted these, but for the dropped cases in which the other node has sold. They are back, as `a_node_that_was_down_stands_by_if_the_other_has_sold`.
 
 | Test | Now |
 |---|---|
