@@ -1,18 +1,25 @@
 # Q337: A running node's size falls as it gets an empty disk
 
-Status: open
+Status: fixed
 Found by: 2 of 9,500 fresh schedules. It has not been tried on real daemons.
 
 ## How it showed
 
-The volume had grown. Both disks failed several times, and one node was then given an empty disk. It gave the size from before the growth.
-
-    twinvol-sim replay 6000000200797 --swarm --with trims,impatience,growth
+The volume had grown. A node's disk failed, was attached again, and failed once more before it had caught up. The node was then given an empty disk, and gave the size from before the growth.
 
 ## Cause
 
-It has not been traced. `has_own_size` may distrust the old disk's size, so that the memo does not note it.
+The size of a disk that has yet to catch up does not count, since it may be another volume's. The node keeps the last size that did count, for its memo and for the next disk.
+But an attached disk took that over only by growing to it. One that was large enough already left the node with no size to hand on.
 
 ## Fix
 
-None has been tried, and there is no test.
+Every attached disk takes over the noted size.
+
+## Tests
+
+The stories `two-disks-fail-after-a-growth` and `two-disks-fail-around-a-growth`. They failed with 64 and 57 of their 64 seeds.
+
+## Cost
+
+None.
