@@ -1,6 +1,6 @@
 # Backups at head office
 
-Issue 69, item 1. [The manual](../docs/head-office.md) says how to use them, and `crates/backup/src/format.rs` has the format.
+[The manual](../docs/head-office.md) says how to use them, and `crates/backup/src/format.rs` has the format.
 
 ## The problem
 

@@ -4,6 +4,9 @@ Release 0.3.0 listed some thirty entries as bugs which were thought to be none. 
 from the code, the bug's file and its test. None loses a write that could have been kept, so all are now among [the limits](../docs/guarantees.md#limits-that-no-two-nodes-can-avoid).
 Three proofs cover less than their entries did, and those entries were split.
 
+**A later review undid most of that.** Two runs that look alike to this design prove too little if a second memo, a ticket or a refusal would tell them apart.
+So K15, K16, K23, K30, K39, K44, K46, K54, T247 and those that err on the safe side are open bugs again, but for K26 and K28. [The last check of the documents](checks-0.4.0-documents.md#the-limits) has what stays.
+
 ## The faults leave no right answer
 
 | Entry | One run | The other | Verdict |

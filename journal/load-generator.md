@@ -26,7 +26,7 @@ core would come out of the nodes'; compare figures only within one machine.
 ## A database's traffic
 
 **Problem.** Even traffic hid a backlog. At 15,000 writes/s, 74529b7 had a p99 of 9 ms with it, and 750 to 1,400 ms
-with a database's (issue 43). The mix here is invented, not traced from a real database.
+with a database's. The mix here is invented, not traced from a real database.
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Snapshots and incremental backups
 
-Issue 48, item 1. [Backups](../docs/backups.md) says how to use them.
+[Backups](../docs/backups.md) says how to use them.
 
 ## Decisions
 

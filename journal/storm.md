@@ -150,7 +150,7 @@ Every pair missed the one for resyncs, at 24 ms against 4.3. The report's CPU of
 ## 500 pairs: the question
 
 The short patience split 88 of 90 sound pairs on real machines, and the default has since become 700 ms. One machine cannot say what that does: its nodes stall together,
-and its network never does. So, for the brief's 500 pairs, of which 300 are cut 40 times:
+and its network never does. So, for the required 500 pairs, of which 300 are cut 40 times:
 
 1. Does the default split any of the 200 uncut pairs? If so, had their machines stalled?
 2. Does a pair notice the others? Each machine has cut and uncut pairs, so the uncut ones' latency in the storm, beside that before it, says so.

@@ -27,7 +27,7 @@ The data disk cannot stand in as that witness: a commit has no time, and a carri
 5. **Each save goes to two places, 1 MiB apart, in its one sync.** Otherwise a trailing stamp would let a damaged last save pass for a torn one ([K61](bugs/K61-a-flipped-bit-in-the-memo.md)).
    A save is then 8 KiB. Without room for the twins, the stamp does not trail.
 
-[Q3](bugs/Q3-a-stamp-that-may-be-behind.md) has since replaced rule 3: a stamp that may be behind vouches for nothing. [The guarantees](../docs/guarantees.md#a-memo-that-is-itself-put-back) have the gaps that are left. There is also one new false alarm: both files stall for over a second in a burst,
+[Q3](bugs/Q3-a-stamp-that-may-be-behind.md) has since replaced rule 3: a stamp that may be behind vouches for nothing. [K16](bugs/K16-restores-that-no-time-shows.md#the-gaps) has the gaps that are left. There is also one new false alarm: both files stall for over a second in a burst,
 and the power fails just as that ends. It was not seen in 136 tries with the prototype.
 
 ## The options

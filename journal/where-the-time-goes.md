@@ -23,7 +23,7 @@ With `$TWINVOL_TRACE`, the event loop records each level of the write path as it
 
 Below, "typical" is the mean of the writes between the 45th and 55th percentiles. "Disk" is commits and saves on either node, with the waits for earlier ones.
 
-## The table, before this round's speed work
+## The table, before the speed work of 0.4.0
 
 This is af44410a, whose write path is 8fc41983's. Each run had a virtual machine with 8 cores of an AMD EPYC and 32 GiB, whose host took the stated share of its time.
 No machine here has the 74 GB that one side's split needs. So both stores were on [a file system in memory](../experiments/thin) that keeps a block of the load in 12 bytes.

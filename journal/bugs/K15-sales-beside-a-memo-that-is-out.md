@@ -1,6 +1,6 @@
 # K15: A rollback takes sales that were made while the memo's disk was out
 
-Status: [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: open
 Found by: a review of 0.2.0's own records, after [R2](R02-the-memos-second.md).
 
 ## Two runs

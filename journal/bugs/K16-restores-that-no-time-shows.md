@@ -1,6 +1,6 @@
 # K16: A restore goes unnoticed without birth times, or with a clock that is behind
 
-Status: fixed, but for a limit
+Status: open in part
 Found by: a review of 0.2.0's own records.
 
 ## How it showed
@@ -39,6 +39,17 @@ Two runs show what the rest would cost. A node is backed up, and then:
 If the sale has changed only bytes of files that existed, the restore undoes it all. Inodes that are made ahead do not help, since the backup has those too.
 So the sale must wait for a durable change to the file system's own records. That took [1.1 to 3.2 ms in place of 0.12 to 0.29](K30-a-chown-after-a-crash.md#the-options), and a lone sale after a rest would always pay it.
 `a_backup_is_told_although_the_stamp_has_kept_its_inode` is expected to fail. With a clock that has been set back behind the last save, as there, no time shows a restore at all.
+
+## The gaps
+
+With [Q3](Q3-a-stamp-that-may-be-behind.md) and [Q341](Q341-an-earlier-releases-memo-is-put-back.md), three are left. In each, later sales go unreported if their data is gone too, and the other node has never heard of them.
+They are bugs, and no limit of two nodes, since a third sync or a new inode for each save would close them.
+
+| The backup is from | And then | It is missed if |
+|---|---|---|
+| A burst of writes with no pause of 250 ms | The power fails, and every sale since the backup was answered within 250 ms of the first | Release 0.3.0 makes the next start. Or the memo's file system was synced in that burst, and is mounted again without a reboot |
+| Any time | The node crashes within a second of its next save, or ends in any way on a disk with no room for a new file | The memo and its stamp are written over in place, with the clock within about a second of the backup's time, or after it had been set back behind the last save |
+| Release 0.3.0 or earlier | The restore removes the stamp's extended attributes, or this release has never set them | The same, with the clock up to 12 s behind the backup's time and a reboot or a change of the clock before the start. For 0.2.0 any clock that is up to 25 hours behind will do. Where file times are whole seconds, so is one from the second in which that release stopped |
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # K23: A dead TCP client's delayed write lands on a newer one
 
-Status: fixed; on a shared volume it is [a limit that no two nodes can avoid](../../docs/clients.md#limits)
+Status: open in part: fixed, but for a proxy in front of a shared volume
 Found by: a review of the known limits.
 
 ## How it showed

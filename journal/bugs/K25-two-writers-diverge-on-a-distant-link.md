@@ -1,6 +1,6 @@
 # K25: Two writers diverge on a sound but distant link
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: a review of the known limits.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # K26: A pair with one writer diverges after many flaps
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: fixed in part; the rest is [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
 Found by: a review of 0.2.0's own records, in the cost of [N1](N01-flaps-in-a-resync-ruin-both-stores.md).
 
 ## How it showed

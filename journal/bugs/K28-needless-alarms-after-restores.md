@@ -1,6 +1,6 @@
 # K28: False divergences after an `accept` or a restore, and an unchecked memo (K31)
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs); a backup from beyond the history is [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
 Found by: a review of 0.2.0's own records. [N74](N74-needless-refusals.md) has both stories.
 
 ## After an `accept`: fixed

@@ -1,6 +1,6 @@
 # K30: A `chown` or `chmod` after a crash counts as a restore
 
-Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: a review of 0.2.0's own records.
 
 ## Two runs

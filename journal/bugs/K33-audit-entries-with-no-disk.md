@@ -1,6 +1,6 @@
 # K33: Audit entries go with the daemon while the log and the data disk are out
 
-Status: fixed, but for a limit
+Status: open in part
 Found by: a review of the records (N61).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # K39: The service does not notice a hung unit, or leave a seller without its cable
 
-Status: fixed in part; the rest is [a limit that no two nodes can avoid](../../docs/service.md#checks)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: the records of 0.2.0.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # K40: A restored node serves nothing until an operator decides
 
-Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: a review of 0.2.0's own records.
 
 ## A backup from a long cut

@@ -1,6 +1,6 @@
 # K41: An empty node waits for a slow peer without a limit
 
-Status: fixed in part; the rest is [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
+Status: fixed in part; the rest is [a limit that a better system could avoid](../../docs/guarantees.md#limits-that-a-better-system-could-avoid)
 Found by: a review of the known limits.
 
 ## How it shows

@@ -1,6 +1,6 @@
 # K54: Callers from many addresses displace an operator
 
-Status: fixed in part
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: a review.
 
 ## How it showed

@@ -29,7 +29,7 @@ In the simulator, `one_writer_does_not_diverge_however_many_writes_are_in_flight
 
 ## Cost
 
-At most 2,048 writes share a round trip, which is 136 ms of the brief's peak load.
+At most 2,048 writes share a round trip, which is 136 ms of the required peak load.
 After two or more cuts that together catch 4,096 writes with no switch between them, the follower's writes wait for the resync of those blocks. If that is paused, they wait 6.4 s once.
 
 ## Attempts that failed

@@ -22,4 +22,4 @@ If such a write leaves the volume, it goes into a copy of writes in flight, as i
 
 ## Cost
 
-There is none. A daemon that is restarted before the nodes have met knows nothing of this, and then needs a `resolve`, as [the guarantees](../../testing/limits.md#limits-that-a-better-system-could-avoid) say.
+There is none. A daemon that is restarted before the nodes have met knows nothing of this, and then needs a `resolve`, as [the lesser bugs](../../testing/limits.md#lesser-open-bugs) say.

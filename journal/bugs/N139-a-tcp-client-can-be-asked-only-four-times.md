@@ -1,6 +1,6 @@
 # N139: A live TCP client's write fails if it needs a fifth sign of life
 
-Status: open in part, for long requests; the fifth sign of life is [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
+Status: open in part, for long requests and for the fifth sign of life
 Found by: an independent tester of the daemon, and a developer who checked the cost of [N114](N114-a-dead-clients-write-after-a-resync.md).
 
 ## How it showed

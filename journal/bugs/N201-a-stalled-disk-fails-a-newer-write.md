@@ -1,6 +1,6 @@
 # N201: A disk that stalls during a meeting fails a write that is newer than the peer's
 
-Status: fixed in part; the rest is [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: [other seeds](../lucky-seeds.md) for a simulated incident.
 
 ## How it shows

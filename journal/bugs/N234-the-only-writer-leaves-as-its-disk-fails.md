@@ -1,6 +1,6 @@
 # N234: The only writer leaves a slow peer just as its own disk fails or fills
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: 7 of 22,000 fresh schedules with [the short patience](../impatience.md), at 6df6d17a. None of 28,000 without it showed this.
 
 ## How it shows

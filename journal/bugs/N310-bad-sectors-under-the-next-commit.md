@@ -1,6 +1,6 @@
 # N310: A start refuses if two bad sectors lie where the next commit would go
 
-Status: fixed
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs): a start still refuses without a current memo
 Found by: the simulations, on the [paged store](../paged-store.md). No release has it.
 
 ## How it shows

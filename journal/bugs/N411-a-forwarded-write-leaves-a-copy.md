@@ -1,6 +1,6 @@
 # N411: A cut leaves a copy of a write that the follower has made again
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: a storm on 500 machines. 58 pairs whose writer was the follower each got one copy of writes in flight, with no crash.
 
 ## Cause

@@ -1,6 +1,6 @@
 # N70: A store that shares its extents, or was copied to btrfs, has no reserve
 
-Status: fixed in part; the rest is [a limit of room](../../docs/sizing.md#file-systems-and-copying-a-store)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: an independent tester of N43's fix.
 
 ## How it showed

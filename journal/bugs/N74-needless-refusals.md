@@ -1,6 +1,6 @@
 # N74: Rare orders of faults cost a needless fence, copy or error
 
-Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: the simulator, in fresh seeds, and among the neighbours of its stories.
 
 All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Seven kinds are left. None loses a write or gives a wrong answer.

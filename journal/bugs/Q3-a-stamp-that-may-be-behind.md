@@ -1,6 +1,6 @@
 # Q3: A restored memo passes for current beside a stamp that a power loss has taken back
 
-Status: fixed, but for a limit
+Status: open in part
 Found by: [an independent check](../checks-0.4.0-promises.md#the-memo), and a review of 829a8b69.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Q341: An earlier release's memo passes for current if the clock is behind
 
-Status: fixed, but for a limit
+Status: open in part
 Found by: a review of [K16](K16-restores-that-no-time-shows.md).
 
 ## How it showed

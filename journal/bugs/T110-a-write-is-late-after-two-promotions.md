@@ -1,6 +1,6 @@
 # T110: A paused node's write fails after two promotions on its peer
 
-Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: fresh schedules, as seed 9201269 `--swarm`.
 
 ## How it shows

@@ -1,6 +1,6 @@
 # T220: After a resync that is cut short again and again, a replica becomes a needless copy
 
-Status: [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: the simulator, in seed 8000420002114. 8f0492bf does the same.
 
 ## How it shows

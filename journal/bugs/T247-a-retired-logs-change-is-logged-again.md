@@ -1,6 +1,6 @@
 # T247: A change in a log that 0.2.0 has retired is logged again
 
-Status: [a limit that no two nodes can avoid](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: an independent test of the operator's tools.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # T61: A zeroing is refused the room of a snapshot or a trim
 
-Status: fixed in part; the rest is [a limit that errs on the safe side](../../testing/limits.md#limits-that-a-better-system-could-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: an independent test of the clients.
 
 ## How it showed

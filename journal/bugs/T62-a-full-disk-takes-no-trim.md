@@ -1,6 +1,6 @@
 # T62: A disk that is too full to mirror gets no room from a trim
 
-Status: fixed in part; the rest is [a limit of room](../../testing/limits.md#limits-that-no-two-nodes-can-avoid)
+Status: open in part, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: an independent test of the clients.
 
 ## How it showed

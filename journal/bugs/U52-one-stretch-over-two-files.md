@@ -1,6 +1,6 @@
 # U52: A bad stretch that runs from one file into another can take both copies of a record
 
-Status: fixed in part; the rest is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
+Status: open in part, for a disk with no other room; a device that hides its layout is [a limit that no two nodes can avoid](../../docs/guarantees.md#limits-that-no-two-nodes-can-avoid)
 Found by: an independent test of format 8, before its release.
 
 ## How it shows

@@ -1,6 +1,6 @@
 # U53: A copy of a running store can have unreadable blocks where format 7 had the older data
 
-Status: [a limit that no two nodes can avoid](../../docs/backups.md#with-other-tools)
+Status: open, as [a lesser bug](../../testing/limits.md#lesser-open-bugs)
 Found by: an independent test of format 8, before its release.
 
 ## How it shows
