@@ -67,6 +67,7 @@ G60 had gained "over any minute" for a while, and had lost it again.
 - **G43** excepted three gaps, and one of those had grown by a clock that was set back. That case was old, and only newly written down. G43 now has no exception, and the gaps are open bugs.
   The advice that to set the clock before a restore closes them was false for that case, and has gone.
 - **The guarantees** had lost that a hiccup of 0.5 s or a loss of 1% splits nothing, that mirroring is back *within* 10 s, that either disk of a diverged pair may die, and that a node which catches up reads through its peer. Those are back.
+- **The other pages** had lost the memory that `recover` needs, the bytes that a backup sends again, and that an import keeps no copy of a pass over a disk in use. Those are back too.
 
 ## The limits
 
