@@ -14,3 +14,4 @@ A second tester found these outdated. The oracle is now slightly too wide, since
 | Test | Change | Why |
 |---|---|---|
 | The oracle's "gives up a snapshot with room" | A diverged node may also give one up while one batch would reach into its reserve. The simulator works that out from the measurement that it gave the node, and from the store's used and spare bytes | Schedule 6000000000067 (`--swarm --with trims,impatience,growth`) gave up two snapshots for a fetch, on a disk with no free block. The oracle knew of a lack of room only from ENOSPC or `DISK_FULL`. A fetch that stops at the reserve meets no ENOSPC, and since Q95 what can be given up counts as room, so the node must not say `DISK_FULL`. Before, the same loss passed after that notice, on any disk that had a limit |
+| The same excuse | It now holds only if the node has something to fetch: blocks that it misses, a snapshot that has not all arrived, or a write that the peer has under way | It let a diverged node at its reserve give up snapshots for nothing. A core that was made to do so passed all 64 seeds of `a-diverged-node-at-its-reserve-keeps-its-snapshot` before, and now fails them all. `a-snapshot-does-not-fit-beside-the-reserve` passes only by this excuse |

@@ -107,11 +107,8 @@ impl Oracle {
             }
             let was_held = self.snapshots.listed(side, it.id).is_some_and(|it| !it.given_up);
             let was_full = self.nodes[side].full.since(self.snapshots.taken[&it.id].made);
-            // A fetch in a divergence stops at the reserve, so it runs out of room on a disk that refuses nothing.
-            let lacks_room =
-                was_full || (sight.is_at_reserve && sight.node.state() == State::Diverged);
             lesser!(
-                !(it.given_up && was_held) || lacks_room,
+                !(it.given_up && was_held) || was_full || self.fetch_is_at_reserve(side, sight),
                 "{side} gives up a snapshot with room"
             );
         }
@@ -128,6 +125,22 @@ impl Oracle {
             self.nodes[side].disk.snapshots.released.extend(released);
         }
         self.check_owed_snapshots(side);
+    }
+
+    /// A fetch in a divergence stops at the reserve, so it runs out of room on a disk that refuses nothing.
+    fn fetch_is_at_reserve(&self, side: Side, sight: &Sight) -> bool {
+        sight.is_at_reserve
+            && sight.node.state() == State::Diverged
+            && self.has_something_to_fetch(side, sight)
+    }
+
+    /// Blocks that it misses, or a write that the peer has under way.
+    fn has_something_to_fetch(&self, side: Side, sight: &Sight) -> bool {
+        // Those of a snapshot that it has just given up are missed no longer.
+        let listed = &self.snapshots.nodes[side].listed;
+        listed.iter().any(|it| !it.complete && !it.given_up)
+            || sight.node.status().missing_blocks > 0
+            || self.nodes[side.peer()].requests.values().any(|it| it.write.is_some())
     }
 
     fn check_owed_snapshots(&mut self, side: Side) {
