@@ -1,6 +1,6 @@
 # Q323: A TCP client's last write is dropped after an idle second
 
-Status: open
+Status: fixed, up to the limit of 262,144 writes
 Found by: an independent tester of [Q320](Q320-writes-that-wait-are-dropped.md)'s fix.
 
 ## How it showed
@@ -10,8 +10,23 @@ Beside the peak, a TCP client idled for a second, sent one write and a clean dis
 
 ## Cause
 
-By reading: such a client is in doubt from its last sign of life, but the node remembers other writes only from when this one was sent. It then takes any block for overwritten, and cannot ask a client that has closed.
+Such a client is in doubt from its last sign of life, but the node remembered other writes only from when this one was sent. It then took any block for overwritten, and could not ask a client that has closed.
 
 ## Fix
 
-None has been tried, and there is no test.
+The node remembers every write since the oldest last sign of life of its writable TCP connections (`Client::unpassed_from`). The rule that judges a write is unchanged, and only knows more.
+
+**Cost:** while such a connection is idle, the node keeps up to 12 MiB. Its next writes each search that record, for about 0.1 ms at most, where they used to wait for a sign of life.
+
+## What is left
+
+The write is still dropped if its client was idle through over 262,144 others, which is 17 s of the peak, or through a reconnection of the nodes. Three ways past that were rejected without a trial:
+
+- Asking an idle client now and then. Only five bytes can go ahead of a reply.
+- Taking an answered keepalive for a sign of life. A closed socket that still has data to send answers those too, so a dead client's write could land.
+- A date for each region of the volume. A database's writes touch every region that is in use, and a date for each block takes too much memory.
+
+## Test
+
+`an_idle_tcp_clients_last_write_is_carried_out_after_a_clean_disconnect`. The tester's case lost none of 10 writes.
+With the client and the peak on either node, 4 of 4 such writes landed, against none before. Eight whose block another connection had written 3 s earlier were all dropped, as they must be.

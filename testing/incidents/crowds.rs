@@ -40,11 +40,15 @@ for backup, cookie, buffer in reads:
     assert!(!pair.a.log().contains("it has stalled"));
 }
 
-/// Opens the volume, and sends all of a write at offset 0 but its last byte.
-fn begin_write(socket: &mut (impl Read + Write), data: &[u8]) {
+fn open_volume(socket: &mut (impl Read + Write)) {
     socket.read_exact(&mut [0; 18]).unwrap();
     socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
     socket.read_exact(&mut [0; 10]).unwrap();
+}
+
+/// Opens the volume, and sends all of a write at offset 0 but its last byte.
+fn begin_write(socket: &mut (impl Read + Write), data: &[u8]) {
+    open_volume(socket);
     socket.write_all(&header(1, data.len())).unwrap();
     socket.write_all(&data[..data.len() - 1]).unwrap();
 }
@@ -71,6 +75,27 @@ while h.aio_in_flight(): h.poll(-1)";
         socket.write_all(&[vec![byte], header(2, 0)].concat()).unwrap();
         drop(socket);
         wait_until("the write is there", || node.reader().read(0, 8 << 20).unwrap() == data);
+    }
+}
+
+/// Q323. More writes come between its last reply and its write than a node remembers as a rule.
+#[test]
+fn an_idle_tcp_clients_last_write_is_carried_out_after_a_clean_disconnect() {
+    let pair = depot().nbd_over_tcp().config("patience = '0s'\nlink_timeout = '5m'").start();
+    for (byte, node) in (1..).zip(pair.nodes()) {
+        node.client().write(0, &[9; 4096]).unwrap();
+        let Stream::Tcp(mut socket) = node.dial(&node.settings.nbd, PATIENCE).unwrap() else {
+            panic!("it is a TCP socket")
+        };
+        open_volume(&mut socket);
+        let script = "
+for at in range(12000): h.aio_pwrite(bytes(4096), (16 << 20) + at % 4096 * 4096)
+while h.aio_in_flight(): h.poll(-1)";
+        nbdsh(&node.uri(), &[], script);
+        let data = vec![byte; 4096];
+        socket.write_all(&[&header(1, 4096)[..], &data, &header(2, 0)].concat()).unwrap();
+        drop(socket);
+        wait_until("the write is there", || node.reader().read(0, 4096).unwrap() == data);
     }
 }
 
