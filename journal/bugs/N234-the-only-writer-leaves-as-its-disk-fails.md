@@ -8,6 +8,7 @@ Found by: 7 of 22,000 fresh schedules with [the short patience](../impatience.md
 A request fails with EIO or ENOSPC, although the peer was in reach. Nothing is lost.
 
 Seeds 17000778000242 `--holds` and 17000410000155 once showed the same.
+Seeds 7300904 `--swarm --with trims,impatience` and 7400053 `--holds --with impatience` shrink to the open case below: `the-only-writer-leaves-with-a-trim-as-its-disk-breaks` and `a-holder-leaves-as-its-disk-fills`.
 
 ## Cause
 

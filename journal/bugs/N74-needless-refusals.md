@@ -16,6 +16,7 @@ The same happens if the memo still says that the client once opened the volume w
 
 A diverged node acknowledges a write, its peer merges, and the node is killed before its store says that the write was confirmed (seeds 58071328, 71022639 and 71064176 `--swarm`). The write is then in doubt, and a merge may have replaced such a write, so its blocks are also kept in a copy. The volume has them too, and an operator releases the copy.
 The memo's stamp names that write. But a stamp can also name a write that was only in flight, so it does not prove that the copy is needless.
+Seeds 7405106 `--swarm --with trims,impatience` and 7700287 `--switches --with trims,impatience,snapshots` are the same, with `resolve --merge` and a power loss (`the-winner-of-a-merge-loses-power`).
 
 ## A write fails as late after a hung disk
 
