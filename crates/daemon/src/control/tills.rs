@@ -24,7 +24,7 @@ pub(super) struct Tills {
     ended: Vec<Connection>,
     /// The listeners from before the last start. `None` if that was not seen.
     earlier: Option<BTreeSet<u64>>,
-    /// The systemd service of each listener, if it has one.
+    /// The service or socket unit of each listener, if it has one.
     owners: BTreeMap<u64, Option<String>>,
     /// `None` unless the last look has read the table.
     lines: Option<BTreeMap<u64, Line>>,
@@ -106,25 +106,37 @@ impl Tills {
 
     fn learn_owners(&mut self, listeners: &[Listener]) {
         if listeners.iter().any(|it| !self.owners.contains_key(&it.id)) {
-            let services = control_groups::other_services();
-            let owner = |it: &Listener| services.get(&it.group?).cloned();
+            let units = control_groups::other_units();
+            let owner = |it: &Listener| units.get(&it.group?).cloned();
             self.owners = listeners.iter().map(|it| (it.id, owner(it))).collect();
         }
     }
 
     fn is_a_tills(&self, connection: &Connection, listeners: &[Listener], report: &Report) -> bool {
         let address = || report.plan.address.as_ref()?.split('/').next()?.parse().ok();
-        // A listener may have no unit, as in a container or in the kernel.
-        let is_the_services = |it: &Listener| match (&self.owners[&it.id], &self.earlier) {
-            (Some(unit), _) => report.plan.units.contains(unit),
-            (None, Some(earlier)) => !earlier.contains(&it.id),
-            (None, None) => Some(connection.own.ip()) == address(),
+        let is_the_services = |it: &Listener| {
+            let owner = self.owners[&it.id].as_deref();
+            let is_known = owner.and_then(|unit| listens_for(unit, &report.plan.units));
+            // A listener may have no unit, as in a container or in the kernel.
+            is_known.unwrap_or_else(|| match &self.earlier {
+                Some(earlier) => !earlier.contains(&it.id),
+                None => Some(connection.own.ip()) == address(),
+            })
         };
         // Units talk to each other during a recovery too, and `--check` asks them all the time.
         let other = connection.other.ip();
         other != connection.own.ip()
             && !other.is_loopback()
             && listeners.iter().any(|it| it.has_accepted(connection) && is_the_services(it))
+    }
+}
+
+/// Whether a unit's listeners are a member's. A socket unit hands them to the service of its name, unless it
+/// names another. So nothing is known of one whose namesake is no member.
+fn listens_for(unit: &str, members: &[String]) -> Option<bool> {
+    match unit.strip_suffix(".socket") {
+        Some(name) => members.contains(&format!("{name}.service")).then_some(true),
+        None => Some(members.iter().any(|it| it == unit)),
     }
 }
 
@@ -153,6 +165,35 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Q430.
+    #[test]
+    fn a_member_may_get_its_listener_from_a_socket_unit() {
+        let (at, own) = (Instant::now(), ([192, 0, 2, 10], 7000).into());
+        let connection = Connection {
+            id: 2,
+            own,
+            other: ([192, 0, 2, 254], 50000).into(),
+            is_held: true,
+            sent_bytes: 1,
+            acknowledged_bytes: 1,
+            sent_segments: 1,
+            sent_at: at,
+            received_at: at,
+        };
+        let mut report = Report::default();
+        report.plan.units = vec!["till.service".into()];
+        let is_seen = |owner: &str| {
+            let tills = Tills {
+                earlier: Some([1].into()),
+                owners: [(1, Some(owner.into()))].into(),
+                ..Tills::new()
+            };
+            tills.is_a_tills(&connection, &[Listener { id: 1, address: own, group: None }], &report)
+        };
+        let owners = ["till.service", "till.socket", "ssh.service", "ssh.socket"];
+        assert_eq!(owners.map(is_seen), [true, true, false, false]);
+    }
 
     /// As with `psql -c`, which is gone before the last record of TLS reaches it.
     #[test]
