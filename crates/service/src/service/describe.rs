@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use twinvol_mirror::Data;
+
 use super::state::Service;
 use crate::note::{Note, Unfit};
 use crate::runner::{Probe, Stage};
@@ -87,6 +89,10 @@ impl Service {
             Probe::Answers => Some(format!(
                 "{node} serves, but another machine has its address too; find that with `arping -D`, \
                  and take the address from it"
+            )),
+            Probe::NoNetwork if self.outlook.data == Data::Diverged => Some(format!(
+                "{node} serves, but is cut off from its address's network; check its cables, or \
+                 resolve the divergence, which keeps the service from moving"
             )),
             Probe::NoNetwork => Some(format!(
                 "{node} serves, but is cut off from its address's network; check its cables, or run \

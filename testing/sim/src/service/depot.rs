@@ -107,6 +107,11 @@ impl Depot {
         problems.map(|(problem, _)| problem).collect()
     }
 
+    pub fn message(&self, side: Side, problem: Problem) -> Option<String> {
+        let mut problems = self.rooms[side].service.iter().flat_map(Service::problems);
+        problems.find(|it| it.0 == problem).map(|(_, message)| message)
+    }
+
     /// Boots the machine or starts its daemon, whichever is down.
     pub fn start(&mut self, side: Side) {
         self.pair.start(side);

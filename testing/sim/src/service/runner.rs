@@ -29,6 +29,8 @@ pub struct Ailments {
     pub tills_are_unseen: bool,
     /// It writes all the time, beside its sales.
     pub keeps_house: bool,
+    /// It has no use for its disk. Like QEMU, it connects again only at its next request.
+    pub is_idle: bool,
     /// It sells before systemd calls any unit started.
     pub sells_early: bool,
     pub optional_unit_fails: bool,
@@ -284,7 +286,7 @@ impl Runner {
         if !self.report.is_detached {
             self.attached_at = now;
         }
-        let is_due = now >= self.next_sale || !is_connected;
+        let is_due = !ailments.is_idle && (now >= self.next_sale || !is_connected);
         if self.sale.is_none() && (is_due || (ailments.keeps_house && now >= self.next_chore)) {
             let block =
                 world.layout().block(1 + u32::try_from(self.sales % 20).expect("it is small"));
