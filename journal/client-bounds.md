@@ -63,7 +63,7 @@ It would take long writes that are passed on in pieces as they arrive. That need
 - over TCP, its replies wait for the link, or the same payload has been arriving since the last look; or
 - it has held over 2 MiB of either at two looks, and still moves something.
 
-It stays until 10 s after that has ended, or until it is fast. There its reads are made in pieces, and only 1 MiB ahead.
+It stays until 10 s after that has ended, until it is fast, or until [a write finds no room there](bugs/Q324-slow-clients-hold-up-a-long-write.md) although only its reads were slow. There its reads are made in pieces, and only 1 MiB ahead.
 A client that takes nothing although its link is free stays where it is, and is closed if another starves. So a deaf crowd gains no memory.
 
 **Rejected without a trial.**

@@ -30,3 +30,4 @@ The write is still dropped if its client was idle through over 262,144 others, w
 
 `an_idle_tcp_clients_last_write_is_carried_out_after_a_clean_disconnect`. The tester's case lost none of 10 writes.
 With the client and the peak on either node, 4 of 4 such writes landed, against none before. Eight whose block another connection had written 3 s earlier were all dropped, as they must be.
+`a_client_that_was_idle_for_long_has_only_the_rivals_of_its_own_blocks` is expected to fail.

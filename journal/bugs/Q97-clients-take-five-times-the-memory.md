@@ -26,4 +26,5 @@ What ending clients have left in their sockets is still read at once, up to 512 
 
 ## Test
 
-`large_writes_and_a_crowd_that_takes_no_replies_stay_within_the_stated_memory` took 468 MiB before, and about 90 now. The rest has no test, since the peak depends on the allocator's timing.
+`large_writes_and_a_crowd_that_takes_no_replies_stay_within_the_stated_memory` took 468 MiB before, and about 90 now. `a_few_slow_uploads_stay_within_the_stated_memory` is expected to fail.
+The crowds of fast writers have no test, since their peak depends on the allocator's timing.

@@ -140,6 +140,23 @@ fn large_writes_and_a_crowd_that_takes_no_replies_stay_within_the_stated_memory(
     assert!(peak_bytes <= ALLOWED_BYTES);
 }
 
+/// The rest of Q97. A node holds each write whole until its last byte has come.
+#[test]
+#[should_panic(expected = "it takes more than the stated memory")]
+fn a_few_slow_uploads_stay_within_the_stated_memory() {
+    let (pair, data) = (depot().nbd_over_tcp().start(), vec![7; 32 << 20]);
+    let mut uploads = Vec::new();
+    for _ in 0..8 {
+        let Stream::Tcp(mut socket) = pair.a.dial(&pair.a.settings.nbd, PATIENCE).unwrap() else {
+            panic!("it is a TCP socket")
+        };
+        begin_write(&mut socket, &data);
+        uploads.push(socket);
+        let peak_bytes = pair.a.usage().peak_rss_bytes;
+        assert!(peak_bytes <= ALLOWED_BYTES, "it takes more than the stated memory");
+    }
+}
+
 /// Q69. `nbdinfo --list` asks about each export in turn, so this takes a round trip for each.
 #[test]
 fn a_handshake_may_take_long_while_the_client_goes_on_asking() {

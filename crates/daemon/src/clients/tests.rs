@@ -14,6 +14,7 @@ use twinvol_store::Tuning;
 use super::*;
 use crate::waiter::Waiter;
 
+const READ: u16 = 0;
 const WRITE: u16 = 1;
 const DISC: u16 = 2;
 
@@ -35,21 +36,43 @@ fn request(command: u16, payload: &[u8]) -> Vec<u8> {
     bytes
 }
 
+fn header(command: u16, length: usize) -> Vec<u8> {
+    [&request(command, &[])[..24], &u32::try_from(length).unwrap().to_be_bytes()].concat()
+}
+
+/// With more of its payload than the first read takes, so that the client asks for room.
+fn start_of_write(length: usize) -> Vec<u8> {
+    [header(WRITE, length), vec![7; 64 << 10]].concat()
+}
+
 impl Scene {
     /// Returns the client's end too, with the volume open.
     fn new() -> (Scene, UnixStream) {
+        Scene::with(1, 1 << 20, Quota::default())
+    }
+
+    /// For [`Self::draw`], with a volume that takes the largest write.
+    fn sharing(serial: ClientId, quota: &mut Quota) -> (Scene, UnixStream) {
+        let (mut scene, socket) = Scene::with(serial, 64 << 20, std::mem::take(quota));
+        std::mem::swap(quota, &mut scene.quota);
+        // A test that gets stuck then fails.
+        socket.set_nonblocking(true).unwrap();
+        (scene, socket)
+    }
+
+    fn with(serial: ClientId, size_bytes: u64, quota: Quota) -> (Scene, UnixStream) {
         let directory = tempfile::tempdir().unwrap();
         let mut files = Files::create(directory.path()).unwrap();
-        let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 1 << 20 };
+        let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes };
         Node::create(&mut files, &identity, &Tuning::default(), 1).unwrap();
         let node = Node::open(&mut files, Config::default(), None, Box::new(|| fastrand::u64(..)))
             .unwrap();
         let ((ours, mut theirs), poll) = (UnixStream::pair().unwrap(), Poll::new().unwrap());
         let stream = Stream::new(ours.into(), poll.registry(), Token(0)).unwrap();
-        let client = Client::new(1, stream, false, None, Duration::ZERO);
+        let client = Client::new(serial, stream, false, None, Duration::ZERO);
         let origin = Moment::now();
         let waiter = Waiter::new(origin, Some(Duration::ZERO));
-        let mut scene = Scene { node, client, quota: Quota::default(), poll, waiter, origin };
+        let mut scene = Scene { node, client, quota, poll, waiter, origin };
         theirs.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
         scene.turn();
         assert!(scene.client.is_unnamed());
@@ -83,6 +106,24 @@ impl Scene {
         let note = |parsed: Parsed| dates.push(parsed.sent_after);
         self.client.receive(now, turn, &self.node, &mut self.quota, &mut [0; 1024], note).unwrap();
         dates
+    }
+
+    /// Reads what has come, as far as that quota allows. The node is done with each request at once.
+    fn draw(&mut self, quota: &mut Quota) -> Vec<Parsed> {
+        self.look();
+        let (Scene { client, node, .. }, mut parsed) = (self, Vec::new());
+        for _ in 0..4 {
+            let (scratch, pass_on) = (&mut vec![0; 64 << 10], |it| parsed.push(it));
+            client.receive(Duration::ZERO, Turn::Full, node, quota, scratch, pass_on).unwrap();
+            client.submitted = Load::NONE;
+        }
+        client.send(Duration::ZERO, quota).unwrap();
+        parsed
+    }
+
+    fn tidy(&mut self, second: u64, quota: &mut Quota) {
+        self.client.choose_pool(Duration::from_secs(second), quota);
+        self.client.tidy(Duration::from_secs(second), quota);
     }
 
     fn has_gone(&mut self) -> bool {
@@ -220,6 +261,60 @@ fn replies_that_are_taken_slowly_keep_no_other_write_waiting() {
         scene.client.tidy(now, &mut scene.quota);
         assert_eq!(scene.quota.allows(2, other, Load::request(16 << 20)), fits);
     }
+}
+
+/// Q324.
+#[test]
+fn a_write_waits_for_the_full_pool_of_the_slow_only_if_its_client_has_sent_slowly() {
+    const BYTES: usize = 4 << 20;
+    for first in [READ, WRITE] {
+        let quota = &mut Quota::default();
+        let (mut scene, mut socket) = Scene::sharing(1, quota);
+        socket.write_all(&[request(WRITE, b"sale"), header(first, BYTES)].concat()).unwrap();
+        for read in scene.draw(quota).into_iter().skip(1) {
+            scene.client.nbd.reply_read(read.request.reply_to, vec![vec![7; BYTES].into()]);
+        }
+        for (step, piece) in (1..).zip(vec![7; BYTES].chunks_mut(16 << 10)) {
+            scene.draw(quota);
+            let moved =
+                if first == READ { socket.read_exact(piece) } else { socket.write_all(piece) };
+            moved.unwrap();
+            if step <= 32 && step % 16 == 0 {
+                scene.tidy(step / 16, quota);
+            }
+        }
+        scene.draw(quota);
+        assert_eq!((scene.client.pool(), scene.client.holds_memory()), (quota::Pool::Slow, false));
+        let backups = quota::Holding { pool: quota::Pool::Slow, load: Load::bytes(256 << 20) };
+        quota.exchange(quota::Holding::default(), backups);
+        socket.write_all(&start_of_write(BYTES)).unwrap();
+        scene.draw(quota);
+        assert_eq!(scene.client.is_waiting(), first == WRITE);
+    }
+}
+
+/// Q324. One slow upload makes it wait for two tidies.
+#[test]
+#[should_panic(expected = "it waits for each upload in turn")]
+fn a_write_waits_no_longer_for_several_slow_uploads_than_for_one() {
+    let quota = &mut Quota::default();
+    let mut uploads = Vec::from_iter((1..=4).map(|serial| Scene::sharing(serial, quota)));
+    for (scene, socket) in &mut uploads {
+        socket.write_all(&start_of_write(32 << 20)).unwrap();
+        scene.draw(quota);
+    }
+    let (mut seller, mut socket) = Scene::sharing(5, quota);
+    socket.write_all(&start_of_write(4 << 20)).unwrap();
+    for second in 1..=3 {
+        seller.draw(quota);
+        for (scene, socket) in &mut uploads {
+            socket.write_all(b"more").unwrap();
+            scene.draw(quota);
+            scene.tidy(second, quota);
+        }
+    }
+    seller.draw(quota);
+    assert!(!seller.client.is_waiting(), "it waits for each upload in turn");
 }
 
 #[test]

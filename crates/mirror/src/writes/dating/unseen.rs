@@ -362,6 +362,17 @@ mod tests {
         assert_eq!(unseen.recent.len(), RECENT_WRITES);
     }
 
+    /// The rest of Q323. A client that has closed cannot be asked, so its write is then dropped.
+    #[test]
+    #[should_panic(expected = "it has rivals")]
+    fn a_client_that_was_idle_for_long_has_only_the_rivals_of_its_own_blocks() {
+        let (mut unseen, new) = (seen_at(50), Vetting::default());
+        unseen.hold_back(at(50));
+        unseen.keep_for([].into_iter());
+        (0..300_000).for_each(|_| unseen.placed(at(60), Some(2), 9..10, &new));
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut { new }), Rivals::None, "it has rivals");
+    }
+
     #[test]
     fn a_long_trim_does_not_wait_for_writes_that_it_has_looked_at() {
         let (mut unseen, mut vetting, new) = (seen_at(0), Vetting::default(), Vetting::default());
