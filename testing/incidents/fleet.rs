@@ -45,7 +45,12 @@ fn settle_copies(pair: &Pair) {
 
 /// Runs `twinvol fleet` on a terminal, does something while it asks, and then gives `answer`.
 /// Returns what it showed after that.
-fn asked(fleet: &Fleet, arguments: &[&str], meanwhile: impl Fn(), answer: &str) -> String {
+pub(crate) fn asked(
+    fleet: &Fleet,
+    arguments: &[&str],
+    meanwhile: impl Fn(),
+    answer: &str,
+) -> String {
     let [inventory, key] = ["inventory", "operator.key"].map(|name| fleet.file(name));
     let (arguments, inventory, key) = (arguments.join(" "), text(&inventory), text(&key));
     let script = format!("twinvol fleet {arguments} -i {inventory} --key {key} --timeout 30s");

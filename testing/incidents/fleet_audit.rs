@@ -614,10 +614,8 @@ fn a_copy_whose_evidence_is_incomplete_is_released_only_by_name() {
     wait_for_both_logs(&york, "release");
 }
 
-/// Q393.
-#[test]
-fn a_saved_plan_does_not_release_a_copy_whose_evidence_has_since_proved_incomplete() {
-    let office = Office::new();
+/// A pair with a copy of b's sales, and those.
+fn york_with_a_copy(office: &Office) -> (Pair, Record) {
     let york = office.enlist_as("york", depot().config("scrub_per_second = '0'"));
     york.b.stop();
     Record::written(&york.a, 20..30);
@@ -631,12 +629,33 @@ fn a_saved_plan_does_not_release_a_copy_whose_evidence_has_since_proved_incomple
     for node in york.nodes() {
         wait_until("it has the copy", || node.copies().iter().any(|it| it["complete"] == true));
     }
+    (york, on_b)
+}
+
+/// For the `count`th time.
+fn settle_the_copy(york: &Pair, count: usize) {
+    york.b.run("settle", &[copy_id(&york.b.copies()[0]), "--evidence", "/dev/null"]).ok();
+    let counts = || york.nodes().map(|it| entries(it, "settle").len());
+    wait_until("both log it", || counts() == [count; 2]);
+}
+
+fn settle_again_with_a_hole(york: &Pair, on_b: &Record) {
+    let copy = york.b.copies().remove(0);
+    for node in york.nodes() {
+        wait_for_rest(node);
+        rot(node, on_b, 5);
+    }
+    assert!(open_copy(&york.b, &copy).read(5 * 4096, 4096).is_err());
+    wait_until("b knows of the hole", || york.b.copies()[0]["unreadable_blocks"] == 1);
+    settle_the_copy(york, 2);
+}
+
+/// Q393.
+#[test]
+fn a_saved_plan_does_not_release_a_copy_whose_evidence_has_since_proved_incomplete() {
+    let office = Office::new();
+    let (york, on_b) = york_with_a_copy(&office);
     let (copy, plan) = (york.b.copies().remove(0), office.fleet.file("plan"));
-    let settle = |count| {
-        york.b.run("settle", &[copy_id(&copy), "--evidence", "/dev/null"]).ok();
-        let counts = || york.nodes().map(|it| entries(it, "settle").len());
-        wait_until("both log it", || counts() == [count; 2]);
-    };
     let release = |which: &[&str], meanwhile: &dyn Fn()| {
         let steps = office.fleet.json(&[&["release", "york", "--dry-run"], which].concat()).1;
         assert_eq!(steps[0]["outcome"], "planned");
@@ -644,18 +663,22 @@ fn a_saved_plan_does_not_release_a_copy_whose_evidence_has_since_proved_incomple
         meanwhile();
         office.fleet.json(&["release", "--plan", plan.to_str().unwrap(), "--yes"]).1
     };
-    settle(1);
-    let steps = release(&[], &|| {
-        for node in york.nodes() {
-            wait_for_rest(node);
-            rot(node, &on_b, 5);
-        }
-        assert!(open_copy(&york.b, &copy).read(5 * 4096, 4096).is_err());
-        wait_until("b knows of the hole", || york.b.copies()[0]["unreadable_blocks"] == 1);
-        settle(2);
-    });
+    settle_the_copy(&york, 1);
+    let steps = release(&[], &|| settle_again_with_a_hole(&york, &on_b));
     assert_eq!(steps[0]["outcome"], "skipped");
     assert_eq!(release(&["--copy", copy_id(&copy)], &|| ())[0]["outcome"], "done");
+}
+
+/// Q413.
+#[test]
+fn a_copy_whose_evidence_proves_incomplete_at_the_prompt_is_not_released() {
+    let office = Office::new();
+    let (york, on_b) = york_with_a_copy(&office);
+    settle_the_copy(&york, 1);
+    let meanwhile = || settle_again_with_a_hole(&york, &on_b);
+    let said = crate::fleet::asked(&office.fleet, &["release", "york"], meanwhile, "yes");
+    assert_eq!(york.nodes().map(|it| it.copies().len()), [1, 1], "{said}");
+    assert_mentions(&said, "failed");
 }
 
 /// Q394.

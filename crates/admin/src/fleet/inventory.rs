@@ -15,7 +15,7 @@ use crate::control::admin::client::Endpoint;
 
 const REMEDY: &str = "`twinvol fleet line DIR` on the node prints its line";
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Entry {
     pub line: usize,
     pub(crate) endpoint: Result<Endpoint, String>,

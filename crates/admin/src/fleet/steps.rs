@@ -3,6 +3,7 @@
 //! A step names the very divergence or copy that it is about, and the node refuses it if that is
 //! gone. So whatever appears while the operator is thinking is left alone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,10 @@ impl Step {
     fn planned(pair: &str, action: String, detail: String, order: (Endpoint, Query)) -> Step {
         let (action, order) = (Some(action), Some(order));
         Step { action, order, ..Step::none(pair, Outcome::Planned, detail) }
+    }
+
+    fn is_release(&self) -> bool {
+        matches!(self.order, Some((_, Query::Release(_))))
     }
 
     fn hear(&mut self, answer: Result<Response, Failure>) {
@@ -349,6 +354,22 @@ pub fn keep_to(steps: &mut [Step], saved: &[Step]) {
         if !is_planned(saved, &step.pair, step.action.as_ref()) {
             (step.outcome, step.order) = (Outcome::Skipped, None);
             step.detail = "the saved plan does not have this; make a new one to include it".into();
+        }
+    }
+}
+
+/// The pairs that are to lose a copy. A node cannot tell that its evidence has changed since it was shown.
+pub fn releasing(steps: &[Step]) -> BTreeSet<&String> {
+    steps.iter().filter(|it| it.is_release()).map(|it| &it.pair).collect()
+}
+
+/// Leaves planned only the releases that are still planned `now`.
+pub fn keep_releases_to(steps: &mut [Step], now: &[Step]) {
+    for step in steps.iter_mut().filter(|it| it.is_release()) {
+        if !is_planned(now, &step.pair, step.action.as_ref()) {
+            (step.outcome, step.order) = (Outcome::Failed, None);
+            step.detail =
+                "the copy or its pair has changed since this was shown; run this again".into();
         }
     }
 }

@@ -169,7 +169,7 @@ fn set(mut action: Action) -> Result<()> {
 fn act(
     action: &Action,
     warning: &str,
-    plan: impl FnOnce(&[Pair], &SecretKey, &[Step]) -> Vec<Step>,
+    plan: impl Fn(&[Pair], &SecretKey, &[Step]) -> Vec<Step>,
 ) -> Result<()> {
     let saved = action.plan.as_deref().map(read_plan).transpose()?;
     let mut inventory = action.fleet.inventory(&action.pairs)?;
@@ -185,11 +185,11 @@ fn act(
         steps.extend(unlisted.map(|step| Step::none(&step.pair, Outcome::Failed, reason)));
     }
     let key = action.fleet.secret_key()?;
-    steps.extend(plan(
-        &action.fleet.survey(inventory, &key)?,
-        &key,
-        saved.as_deref().unwrap_or_default(),
-    ));
+    let plan = |inventory| {
+        let pairs = action.fleet.survey(inventory, &key)?;
+        anyhow::Ok(plan(&pairs, &key, saved.as_deref().unwrap_or_default()))
+    };
+    steps.extend(plan(inventory.clone())?);
     if let Some(saved) = &saved {
         steps::keep_to(&mut steps, saved);
     }
@@ -198,6 +198,11 @@ fn act(
 
     if !action.dry_run && steps.iter().any(|step| step.outcome == Outcome::Planned) {
         confirm(&format!("{}\n{warning}", tables::steps(&steps)), action.yes)?;
+        let releasing = steps::releasing(&steps);
+        if !action.yes && !releasing.is_empty() {
+            inventory.retain(|pair, _| releasing.contains(pair));
+            steps::keep_releases_to(&mut steps, &plan(inventory)?);
+        }
         steps::carry_out(&mut steps, &key);
         sort(&mut steps);
     }
