@@ -30,7 +30,8 @@ The job also fails if nobody has taken over, until a client writes again or the 
 ## What is left
 
 An independent tester showed that on a shared volume, the node that wrote last before the cut still exits 0 after its client has left and the other has sold.
-The manual promises that node's backups in a cut, and a shared volume's clients come and go. No fix was built, and no expected failure.
+The manual promises that node's backups in a cut, and a shared volume's clients come and go. To fail that export would also fail each night's beside a dead peer, since the node sees the same. No fix was built.
+`a_nightly_job_does_not_succeed_on_a_shared_volumes_former_seller` is expected to fail.
 
 ## What no node can tell
 

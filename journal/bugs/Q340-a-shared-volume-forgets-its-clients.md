@@ -19,6 +19,7 @@ Tickets stay as they were: one that has been used on a shared volume is void aft
 ## What is left
 
 An earlier release remembered no client of a shared volume. So a process that was last there before the upgrade still passes for a new one, as an independent tester showed. No fix was built.
+`a_process_that_left_a_shared_volume_before_the_upgrade_is_fenced`, in `make test-rolling`, is expected to fail.
 
 ## Cost
 

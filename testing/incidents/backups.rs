@@ -148,6 +148,21 @@ fn in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it()
     assert_gives_only_new_files(&pair, &pair.a, &on_a, false);
 }
 
+/// Q260, which is open for a shared volume: its last writer sees the same beside a dead peer.
+#[test]
+#[should_panic(expected = "without the new seller's sale")]
+fn a_nightly_job_does_not_succeed_on_a_shared_volumes_former_seller() {
+    let pair = small().cuttable().config("access = 'shared'").start();
+    Record::written(&pair.a, 0..10);
+    pair.separate();
+    Record::written(&pair.a, 0..1);
+    twinvol_rig::wait_until("its client has left", || pair.a.count("writing_clients") == 0);
+    pair.b.client().write(20 * 4096, b"a later sale").unwrap();
+    let is_wrong = shell(&pair, &pair.a, "tv_export night.img").succeeded()
+        && !shell(&pair, &pair.a, "grep -q 'a later sale' night.img").succeeded();
+    assert!(!is_wrong, "the job has succeeded without the new seller's sale");
+}
+
 #[test]
 fn a_holder_that_has_died_replaces_no_backup_until_the_loss_of_its_peer_is_accepted() {
     let (pair, record, _client) = held_by_a();
