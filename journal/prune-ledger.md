@@ -34,7 +34,7 @@ A thief has all that the depot has, so no proof tells his record from a true one
 |---|---|
 | Keep what an earlier prune saw as an end | The last true backup usually arrives after that prune |
 | Keep each backup for some days, whatever the rules | `--keep 1` would no longer make room, and scripts expect it to |
-| **Three days, if the rules reach back that far; and the last of each side for ever** | Chosen. Adding a rule never keeps less |
+| **Three days, if the rules reach back that far; and the last of each side for ever** | Chosen. Adding a rule never keeps less. [Q410](bugs/Q410-a-stolen-key-under-short-rules.md) widened it to any rule that keeps a past |
 
 ## What the tests catch
 

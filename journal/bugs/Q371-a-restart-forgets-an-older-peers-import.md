@@ -16,7 +16,7 @@ An earlier release does not mark an import's generation. Without the copy, only 
 The node notes that word in its store, before it switches to the imported volume (`versions/importing.rs`). Earlier releases pass over the note.
 
 The other way was to have `prune` search the audit log whenever a tip has a new generation. A log shows a peer's import only as a `switch`, so each resync would keep a backup for good.
-For that reason one case remains: both nodes ran 829a8b69 for the import, its copy was released, and the other node is upgraded and backs up before the two meet again.
+For that reason one case was left to [Q411](Q411-a-prune-removes-the-last-backup-before-a-forgotten-import.md): both nodes ran 829a8b69 for the import, its copy was released, and the other node is upgraded and backs up before the two meet again.
 
 ## Cost
 

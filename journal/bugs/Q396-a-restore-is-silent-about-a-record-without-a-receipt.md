@@ -1,6 +1,6 @@
 # Q396: `restore` passes over a lost newest record that has no receipt
 
-Status: open; `restore` now tells of it
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -13,14 +13,14 @@ That build sends no receipts, so this looks like a sender that was killed just b
 
 ## Fix
 
-`restore` names each such backup before it asks to go on, unless a whole one has its writes (`survey.rs`).
+Without `--backup`, `restore` refuses beside a backup that has all of its data and no record, unless a whole one has its writes or sets it aside (`survey.rs`).
 
-It does not refuse. That would also stop the restore of a depot that burnt, or is still sending, just before a record, and O75 says that such a backup does not count.
+At first it only warned, so as not to stop the restore of a depot that burnt just before a record. But that stop costs one option, and a warning beside exit 0 can cost sales.
 
 ## Cost
 
-It reads the small objects of each unfinished backup.
+It reads the small objects of each unfinished backup. It also refuses in the moment between a running sender's last data and its record, and after a sender that was killed there.
 
 ## Test
 
-`a_restore_is_told_of_a_backup_that_has_its_data_and_no_record_or_receipt`. Expected to fail: `a_restore_does_not_pass_over_a_missing_record_without_a_receipt`.
+`a_restore_does_not_pass_over_a_missing_record_without_a_receipt`, `a_missing_record_without_a_receipt_stops_a_restore_and_fails_a_later_check`

@@ -333,8 +333,19 @@ impl Catalogue {
 
     /// No whole backup is shown to have the sales of this plan. None has those of a copy.
     pub(crate) fn may_lack_writes_of(&self, plan: &Plan) -> bool {
-        let mut tips = self.backups().filter_map(|it| it.record.plan.earlier_tip.as_ref());
-        plan.kind == Kind::Copy || !(plan.tip.is_empty() || tips.any(|it| has_all(it, &plan.tip)))
+        let has_them = |whole: &Plan| {
+            whole.covers.contains(&plan.name)
+                || whole.earlier_tip.as_ref().is_some_and(|it| has_all(it, &plan.tip))
+        };
+        plan.kind == Kind::Copy
+            || !(plan.tip.is_empty() || self.backups().any(|it| has_them(&it.record.plan)))
+    }
+
+    /// That plan is of a copy that has been sent under a later name.
+    pub(crate) fn has_later_copy(&self, plan: &Plan) -> bool {
+        let is_later =
+            |it: &&Record| it.plan.source == plan.source && it.plan.number() > plan.number();
+        plan.kind == Kind::Copy && self.of_kind(Kind::Copy).iter().any(is_later)
     }
 
     /// Without a name, the one that is known to be the newest.

@@ -59,17 +59,6 @@ const DATES: [fn(&Backup) -> u64; 2] = [
 ];
 
 impl Period {
-    fn least_seconds(self) -> u64 {
-        match self {
-            Period::Backup => 0,
-            Period::Hour => 3600,
-            Period::Day => DAY,
-            Period::Week => 7 * DAY,
-            Period::Month => 28 * DAY,
-            Period::Year => 365 * DAY,
-        }
-    }
-
     /// In UTC. These sort as the periods do.
     fn of(self, backup: &Backup, time: u64) -> String {
         match self {
@@ -120,9 +109,9 @@ impl Keep {
         kept
     }
 
-    /// These rules are for keeping a past. Shorter ones are for making room.
+    /// These rules are for keeping a past. The others are for making room: they keep no earlier hour or day.
     pub(crate) fn reaches_back(&self) -> bool {
-        self.0.iter().any(|it| (it.0 as u64).saturating_mul(it.1.least_seconds()) >= HOLD_SECONDS)
+        self.0.iter().any(|it| !matches!(it, (_, Period::Backup) | (1, Period::Hour | Period::Day)))
     }
 }
 

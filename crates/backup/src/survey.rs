@@ -6,12 +6,15 @@ use anyhow::{Result, bail};
 
 use crate::catalogue::Catalogue;
 use crate::format::{
-    BEGUN, Plan, SENT_RECORDS, is_name_of_copy, number_of, owner, plan_key, receipt_key,
+    BEGUN, Kind, Plan, SENT_RECORDS, is_name_of_copy, number_of, owner, plan_key, receipt_key,
     record_key, subject,
 };
 use crate::in_parallel;
 use crate::objects::starts_with;
 use crate::store::{Damaged, Object, SENT, SENT_DATA, Store};
+
+/// Far longer than a depot takes from a backup's last data to its record.
+const RECORD_SECONDS: u64 = 3600;
 
 pub struct Survey {
     pub catalogue: Catalogue,
@@ -77,40 +80,63 @@ impl Survey {
 
     /// For choosing the newest backup. Whatever its number, one whose record is lost may have writes of its own,
     /// unless a readable record follows it, sets it aside, or has all the writes that its plan names.
+    /// Without a receipt, all of its data must count as a sign that it had a record.
     pub fn check_no_head_is_lost(&self, store: &Store) -> Result<()> {
         let plans = self.catalogue.all.values().map(|it| &it.record.plan);
-        let named =
-            BTreeSet::from_iter(plans.flat_map(|it| it.follows.iter().chain(&it.sets_aside)));
+        let named = plans.flat_map(|it| it.follows.iter().chain(&it.sets_aside));
+        let named = BTreeSet::from_iter(named.map(String::as_str));
+        let is_open = |name: &str| !named.contains(name) && !is_name_of_copy(name);
         for (name, damage) in self.catalogue.faults().iter().chain(&self.unexplained) {
-            if !named.contains(name) && self.may_have_own_writes(store, name)? {
+            if is_open(name) && self.may_have_own_writes(store, name)? {
                 bail!(
                     "{damage}, and that backup may have writes that the others lack; choose one with --backup"
                 );
             }
         }
+        if let Some((name, _)) = self.unrecorded(store)?.iter().find(|it| is_open(it.0)) {
+            bail!(
+                "backup {name} may have writes that the others lack, and has all of its data, but no record; \
+                 wait until the depot has finished it, put the record back, or choose one with --backup"
+            );
+        }
         Ok(())
     }
 
-    /// Backups that may have writes of their own, and have all of their data but no record or receipt.
-    /// Each has either lost its record, or its sender has stopped just before that.
-    pub fn possible_heads(&self, store: &Store) -> Result<Vec<&String>> {
+    /// Backups whose record is overdue by `now`. A depot sends that straight after the data.
+    pub fn overdue(&self, store: &Store, now: u64) -> Result<BTreeMap<String, Damaged>> {
+        let late = self.unrecorded(store)?.into_iter();
+        let late = late.filter(|it| now.saturating_sub(it.1) >= RECORD_SECONDS);
+        let describe = |name| {
+            Damaged(format!(
+                "all of its data is there, but {} is missing; if it was never whole, prune with --drop {name}",
+                record_key(name, 0)
+            ))
+        };
+        Ok(late.map(|(name, _)| (name.to_owned(), describe(name))).collect())
+    }
+
+    /// Backups that may have writes of their own, and have all of their data but no record, with the time of
+    /// their last object. Each has either lost its record, or its sender has stopped just before that.
+    fn unrecorded(&self, store: &Store) -> Result<Vec<(&str, u64)>> {
         let mut found = Vec::new();
         for name in self.catalogue.begun.keys().chain(&self.doubtful) {
             let is_its = |it: &&Object| owner(&it.key) == Some((name, false));
-            if self.may_have_own_writes(store, name)?
-                && has_layer(store, &Vec::from_iter(self.objects.iter().filter(is_its)))?
-            {
-                found.push(name);
+            let objects = Vec::from_iter(self.objects.iter().filter(is_its));
+            if self.may_have_own_writes(store, name)? && has_layer(store, &objects)? {
+                let last = objects.iter().map(|it| it.unix_seconds).max();
+                found.extend(last.map(|it| (name.as_str(), it)));
             }
         }
         Ok(found)
     }
 
-    /// Of the volume, as far as its plan shows.
+    /// As far as its plan shows. A copy has none once it has been sent under a later name.
     fn may_have_own_writes(&self, store: &Store, name: &str) -> Result<bool> {
         let plan = Damaged::catch(store.load_json::<Plan>(&plan_key(name)))?.ok().map(|it| it.0);
-        let plan = plan.filter(|it| it.is_sound(name) && !it.tip.is_empty());
-        Ok(!is_name_of_copy(name) && plan.is_none_or(|it| self.catalogue.may_lack_writes_of(&it)))
+        Ok(plan.filter(|it| it.is_sound(name)).is_none_or(|it| match it.kind {
+            Kind::Volume => it.tip.is_empty() || self.catalogue.may_lack_writes_of(&it),
+            Kind::Copy => !self.catalogue.has_later_copy(&it),
+        }))
     }
 
     /// The keys at which no depot writes. They count for nothing, and no prune deletes them.

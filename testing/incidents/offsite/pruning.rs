@@ -1,6 +1,7 @@
 //! What a prune must keep, whoever has made the backups, and what head office makes of a thief's objects.
 
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::time::{Duration, SystemTime};
 
 use super::*;
 
@@ -214,4 +215,58 @@ fn a_restore_does_not_pass_over_the_newest_backup_whose_record_is_missing() {
     fs::remove_file(folder.join(format!("sent/backups/{newest}.json.zst"))).unwrap();
     assert_mentions(&pair.a.run("restore", &["--from", &url, "--yes"]).refused(), &newest);
     pair.a.run("restore", &["--from", &url, "--backup", &first, "--yes"]).ok();
+}
+
+/// Q376 and Q396. An earlier build sends no receipt.
+#[test]
+fn a_missing_record_without_a_receipt_stops_a_restore_and_fails_a_later_check() {
+    let pair = depot().size_bytes(16 * MIB).start();
+    let (folder, url) = set_folder(&pair, &[]);
+    let [first, newest] = [0, 1].map(|block| (Record::written(&pair.a, [block]), send(&pair.a)).1);
+    fs::remove_file(folder.join(format!("sent/backups/{newest}.json.zst"))).unwrap();
+    fs::remove_dir_all(folder.join(format!("sent/data/{newest}.claims"))).unwrap();
+    assert_mentions(&pair.a.run("restore", &["--from", &url, "--yes"]).refused(), &newest);
+    backup(&["check", &url]).ok();
+
+    let then = SystemTime::now() - Duration::from_secs(2 * 3600);
+    for object in fs::read_dir(folder.join(format!("sent/data/{newest}"))).unwrap() {
+        fs::File::open(object.unwrap().path()).unwrap().set_modified(then).unwrap();
+    }
+    assert_mentions(&backup(&["check", &url]).refused(), &format!("--drop {newest}"));
+    backup(&["prune", &url, "--keep", "1", "--drop", &newest]).ok();
+    backup(&["check", &url]).ok();
+    assert_eq!(current(&url), [first]);
+}
+
+/// Q392. A write in a cut begins a new generation.
+#[test]
+fn a_restore_takes_the_backup_after_a_damaged_record_only_if_it_has_its_writes() {
+    for imports in [false, true] {
+        let pair = depot().size_bytes(16 * MIB).start();
+        let (folder, url) = set_folder(&pair, &[]);
+        let first = (Record::written(&pair.a, [0]), send(&pair.a)).1;
+        let lost = (Record::written(&pair.a, [1]), send(&pair.a)).1;
+        fs::write(folder.join(format!("sent/backups/{lost}.json.zst")), "rot").unwrap();
+        if imports {
+            pair.a.run("import", &[text(&restore_by_hand(&folder, &first)), "--yes"]).ok();
+            pair.wait_for("connected");
+        }
+        pair.b.stop();
+        pair.a.wait_for("separated");
+        Record::written(&pair.a, [2]);
+        pair.b.start();
+        pair.wait_for("connected");
+        backup(&["run", dir(&pair.a), "--full"]).ok();
+
+        let new = depot().size_bytes(16 * MIB).start();
+        let restored = new.a.run("restore", &["--from", &url, "--yes"]);
+        if imports {
+            assert_mentions(&restored.refused(), &lost);
+        } else {
+            restored.ok();
+            let image = new.scratch().join("restored.img");
+            new.a.run("export", &[text(&image)]).ok();
+            assert_equal(&image, &pair.a);
+        }
+    }
 }

@@ -24,10 +24,11 @@ use twinvol_host::units::{blocks, size, unix_time};
 use twinvol_mirror::State;
 
 use self::claim::{Claim, TakenOver};
+pub(crate) use self::node::RESTORED;
 pub use self::node::note_restore;
 pub use self::settings::Settings;
 use self::standing::{
-    Standing, has_own_side, has_source, is_dead, is_overtaken, since_last_backup, snapshot_of,
+    Standing, covered, has_own_side, has_source, is_dead, since_last_backup, snapshot_of,
 };
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
@@ -193,7 +194,7 @@ impl Depot {
         self.latest = standing.latest(&catalogue, &report).map(|it| it.plan.clone());
 
         let mut open = Vec::new();
-        let plans = catalogue.unfinished().filter(|it| !is_overtaken(&catalogue, it));
+        let plans = catalogue.unfinished().filter(|it| !catalogue.has_later_copy(it));
         for plan in plans.filter(|it| has_source(&report, it)) {
             let is_ours = plan.node == report.status.node
                 || report.status.state == State::Connected
@@ -282,6 +283,7 @@ impl Depot {
             turn.beginnings <= MOST_BEGINNINGS,
             "the pair or its target keeps changing; try again"
         );
+        let covers = covered(turn.store, &self.catalogue, |it| node::lineage(&self.directory, it))?;
         let snapshot = match node::take(&self.directory, node::snapshot_name(number)) {
             Ok(snapshot) => snapshot,
             Err(error) => {
@@ -325,6 +327,7 @@ impl Depot {
             earlier_tip: Some(earlier_tip),
             lineage: after.id,
             follows: names(&standing.follows),
+            covers,
             sets_aside: [names(&standing.sets_aside), adopted].concat(),
             gives_up: dead.map(|it| it.name.clone()).collect(),
             notes: snapshot
@@ -396,6 +399,7 @@ impl Depot {
             earlier_tip: None,
             lineage: None,
             follows: Vec::new(),
+            covers: Vec::new(),
             sets_aside: Vec::new(),
             gives_up: Vec::new(),
             notes: [copy.describe()].into_iter().chain(flaws).collect(),

@@ -19,7 +19,7 @@ use crate::format::{BLOCK, number_of};
 const TAKEN: &str = "offsite.";
 /// With a backup's name, a number and a write: the volume was restored from that backup, when that number
 /// was the highest, and then had that write.
-const RESTORED: &str = "offsite.from.";
+pub(crate) const RESTORED: &str = "offsite.from.";
 
 pub(super) fn snapshot_name(number: u64) -> String {
     format!("{TAKEN}{number:06}")

@@ -51,10 +51,11 @@ pub(super) fn choose(store: &Store, survey: &Survey, wish: &Wish, now: u64) -> R
         ledger.removed.extend(former.cloned());
         (ledger.leaving, ledger.is_complete) = (catalogue.pruned.clone(), true);
     }
-    ledger.sides.extend(imports::may_be_replaced(store, &rest)?);
+    // A record that is dropped may be the only one to show that what it follows was the last of its kind.
+    ledger.sides.extend(imports::may_be_replaced(store, catalogue)?);
+    ledger.sides.extend(last_of_former_pairs(catalogue).chain(joined_sides(catalogue)));
     ledger.seen.extend(rest.records().iter().map(|it| (it.plan.name.clone(), it.digest)));
-    ledger.sides.extend(sides(&rest, now));
-    ledger.sides.extend(last_of_former_pairs(&rest));
+    ledger.sides.extend(ended_sides(&rest, now));
     let since =
         |name: &String| (name.clone(), *catalogue.ledger.given_up.get(name).unwrap_or(&now));
     ledger.given_up = survey.doubtful.iter().map(since).collect();
@@ -100,15 +101,19 @@ fn last_of_former_pairs(catalogue: &Catalogue) -> impl Iterator<Item = String> {
     })
 }
 
-/// The backups that were each the last of a side of a divergence.
-fn sides(catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
+/// The last backup of each side of a divergence that no longer sells.
+fn ended_sides(catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
     let (ends, heads) = (catalogue.ends(), catalogue.heads());
     // A side that still sells moves its end with each backup.
     let goes_on = |name: &String| {
         let place = heads.iter().position(|it| it.plan.name == *name);
         place.is_some_and(|it| it + 1 == heads.len() || catalogue.all[name].is_recent(now))
     };
-    let ended = ends.iter().map(|it| &it.plan.name).filter(|it| !goes_on(it));
+    ends.iter().map(|it| &it.plan.name).filter(|it| !goes_on(it)).cloned().collect()
+}
+
+/// The last backup of each side that a merge has joined.
+fn joined_sides(catalogue: &Catalogue) -> BTreeSet<String> {
     // An edition also names forerunners, so it is asked only if no ledger has had the depot's own record.
     let joins = catalogue.backups().filter(|it| it.edition == 0 || !catalogue.ledger.is_complete);
     let joined = joins.flat_map(|join| {
@@ -118,7 +123,7 @@ fn sides(catalogue: &Catalogue, now: u64) -> BTreeSet<String> {
         let sides = Vec::from_iter(follows.iter().copied().filter(is_side).map(|it| &it.name));
         if sides.len() > 1 { sides } else { Vec::new() }
     });
-    ended.chain(joined).cloned().collect()
+    joined.cloned().collect()
 }
 
 /// Their tips show that `other` has every write of `plan`, as after a cut in which one node wrote.

@@ -4,6 +4,7 @@ use twinvol_history::{GenerationId, WriteNumber};
 
 use super::*;
 use crate::format::{Record, compress, receipt_key, record_key};
+use crate::ledger::Ledger;
 
 /// It answers for the store, where it has another answer than that.
 struct Meddling<F>(Memory, F);
@@ -600,14 +601,23 @@ fn a_restore_goes_on_through_a_prune_at_any_request() {
     }
 }
 
-/// Q234, which is open for a backup without a receipt: a sender that is killed before its record leaves the same.
+/// Q376. Until then its sender may be about to write the record.
 #[test]
-#[should_panic(expected = "check passes")]
-fn a_missing_record_without_a_receipt_fails_a_check() {
-    let world = World::line([1, 2]);
-    world.take(&record_key("000002-x", 0));
-    world.take(&receipt_key("000002-x"));
-    assert!(!world.faults().is_empty(), "check passes");
+fn a_missing_record_without_a_receipt_fails_a_check_after_an_hour() {
+    for kind in [Kind::Volume, Kind::Copy] {
+        let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+        let lost = Plan { kind, follows: Vec::new(), ..world.plan(Some("000001-x"), 2, &mut rng) };
+        assert!(world.begin(&lost));
+        world.finish(&lost, true);
+        world.take(&record_key(&lost.name, 0));
+        world.take(&receipt_key(&lost.name));
+        let unsent = world.plan(Some("000001-x"), 3, &mut rng);
+        assert!(world.begin(&unsent));
+        let survey = Survey::take(&world.store()).unwrap();
+        let after = |seconds| survey.overdue(&world.store(), 1010 * DAY + seconds).unwrap();
+        assert!(after(3599).is_empty());
+        assert_eq!(Vec::from_iter(after(3600).into_keys()), [lost.name]);
+    }
 }
 
 /// Q376.
@@ -639,19 +649,28 @@ fn a_plan_that_is_given_up_with_all_of_its_data_stays_until_a_backup_has_its_wri
     }
 }
 
-/// Q40, which is open for such rules: only time tells a thief's record from the depot's.
-#[test]
-#[should_panic(expected = "the real backup has gone")]
-fn a_forged_record_removes_no_backup_at_once_under_short_rules() {
+fn assert_a_forged_record_removes_no_backup(rules: &str) {
     let mut world = World::line([1, 1]);
     world.forge("000003-x", &["000002-x"]);
-    prune(&world.dated(1, |_| 1), &keep("2d")).unwrap();
+    prune(&world.dated(1, |_| 1), &keep(rules)).unwrap();
     assert!(world.names().contains(&"000002-x".into()), "the real backup has gone");
 }
 
-/// Q377, which is open: a ledger that is begun afresh has the lowest number.
+/// Q410.
 #[test]
-#[should_panic(expected = "the old ledger counts")]
+fn a_forged_record_removes_no_backup_at_once_under_short_rules() {
+    ["2d", "2h", "1,48h"].into_iter().for_each(assert_a_forged_record_removes_no_backup);
+}
+
+/// Q410, which is open for rules that keep no past: only time tells a thief's record from the depot's.
+#[test]
+#[should_panic(expected = "the real backup has gone")]
+fn a_forged_record_removes_no_backup_under_a_bare_number() {
+    assert_a_forged_record_removes_no_backup("1");
+}
+
+/// Q377. A ledger that is begun afresh has the lowest number.
+#[test]
 fn a_ledger_that_is_put_back_does_not_outrank_a_newer_one() {
     let world = World::line([1, 2]);
     (0..5).for_each(|_| _ = prune(&world.store(), &keep("100")).unwrap());
@@ -660,6 +679,21 @@ fn a_ledger_that_is_put_back_does_not_outrank_a_newer_one() {
     prune(&world.store(), &keep("1")).unwrap();
     world.objects.lock().unwrap().insert(key, old);
     assert!(world.faults().is_empty(), "the old ledger counts");
+    prune(&world.store(), &keep("1")).unwrap();
+    world.assert_whole();
+    assert!(world.catalogue().is_removed("000001-x"));
+    assert_eq!(world.keys().iter().filter(|it| it.contains("ledger")).count(), 1);
+}
+
+/// Q377.
+#[test]
+fn a_first_ledger_that_lands_late_outranks_none() {
+    let (world, other) = (World::line([1, 2]), World::default());
+    prune(&world.store(), &keep("1")).unwrap();
+    assert!(Ledger::default().commit(&other.store()).unwrap());
+    world.objects.lock().unwrap().extend(other.objects.lock().unwrap().clone());
+    assert_eq!(world.keys().iter().filter(|it| it.contains("ledger")).count(), 2);
+    assert!(world.catalogue().is_removed("000001-x"));
 }
 
 /// Q370. The nodes take turns, one is replaced, and the other is put back from an image.
@@ -749,6 +783,72 @@ fn an_earlier_builds_backup_stays_if_a_new_pair_was_restored_from_it() {
     }
 }
 
+/// Whether a prune keeps the first of two backups, if the second has a new generation and this audit log.
+fn keeps_the_backup_before(log: &[&str]) -> bool {
+    let world = World::line([1, 2]);
+    let log = world.store().save("sent/data/000002-x", log.join("\n").as_bytes()).unwrap();
+    for (name, random) in [("000001-x", 1), ("000002-x", 2)] {
+        let mut record = Record::clone(world.catalogue().get(name).unwrap());
+        let generation = GenerationId { depth: random, random };
+        record.plan.tip = vec![WriteNumber { generation, count: 1 }];
+        record.files[0].pieces = vec![log.clone()];
+        world.put(&record_key(name, 0), &serde_json::to_vec(&record).unwrap());
+    }
+    prune(&world.store(), &keep("1")).unwrap();
+    world.names().contains(&"000001-x".into())
+}
+
+const SWITCH: &str = r#"{"event":"switch","by":"resync","generation":"52127d50263ec2f9"}"#;
+
+/// Q411. The first log is as 829a8b69 writes it when its peer imports, and the copy is released.
+#[test]
+fn a_backup_stays_if_an_earlier_builds_import_lies_between_two_of_this_release() {
+    let [copy, release, resolve, import] = ["copy", "release", "resolve", "import"]
+        .map(|it| format!(r#"{{"event":"{it}","copy":"bdc4895f"}}"#));
+    assert!(keeps_the_backup_before(&[&copy, SWITCH, &release]));
+    assert!(!keeps_the_backup_before(&[SWITCH, &copy, &release]));
+    assert!(!keeps_the_backup_before(&[&resolve, &copy, SWITCH, &release]));
+    assert!(!keeps_the_backup_before(&[&copy, &SWITCH.replace("3ec2f9", "ffffff")]));
+    let restored = r#"{"event":"snapshot","step":"take","snapshot":"offsite.from.000001-x.1"}"#;
+    assert!(keeps_the_backup_before(&[&import, &copy, &release]));
+    assert!(!keeps_the_backup_before(&[&import, &copy, restored]));
+}
+
+/// Q411, which is open if the copy went before the other node had listed it: its log then shows a plain resync.
+#[test]
+#[should_panic(expected = "the last backup before the import has gone")]
+fn a_backup_stays_if_an_earlier_builds_import_has_left_no_copy() {
+    assert!(keeps_the_backup_before(&[SWITCH]), "the last backup before the import has gone");
+}
+
+/// Q412. The third backup is a new pair's first, an earlier build's after an import, or a merge of two sides.
+#[test]
+fn dropping_a_backup_lets_none_go_that_it_has_kept() {
+    for case in ["restore", "import", "merge"] {
+        let (mut world, mut rng) = (World::line([1]), Rng::with_seed(1));
+        let tip =
+            |random| vec![WriteNumber { generation: GenerationId { depth: 1, random }, count: 1 }];
+        let last = Plan { tip: tip(1), ..world.plan(Some("000001-x"), 2, &mut rng) };
+        let mut dropped = Plan { tip: tip(2), ..world.plan(Some("000002-x"), 3, &mut rng) };
+        match case {
+            "restore" => dropped.lineage = Some(2),
+            "import" => dropped.lineage = None,
+            _ => dropped.follows.push("000001-x".into()),
+        }
+        let follows = vec![dropped.name.clone()];
+        let full = Plan { follows, ..world.plan(None, 4, &mut rng) };
+        for plan in [&last, &dropped, &full] {
+            assert!(world.begin(plan));
+            let files = [("audit.log".into(), format!(r#"{{"event":"{case}"}}"#).into_bytes())];
+            let (store, activity) = (world.store(), Activity::default());
+            send::finish(&store, &world.catalogue(), plan, (&world, false), &files, &activity)
+                .unwrap();
+        }
+        prune(&world.store(), &Wish { drop: vec![dropped.name], ..keep("1") }).unwrap();
+        assert!(world.names().contains(&last.name), "after a {case}");
+    }
+}
+
 /// The second backup's record is damaged. The third is a full one, in that generation or in another.
 fn full_backup_after_a_damaged_record(generation: u64) -> World {
     let tip =
@@ -777,22 +877,13 @@ fn a_backup_is_chosen_if_it_has_the_writes_of_one_whose_record_is_damaged() {
 
 /// Q396.
 #[test]
-fn a_restore_is_told_of_a_backup_that_has_its_data_and_no_record_or_receipt() {
+fn a_restore_does_not_pass_over_a_missing_record_without_a_receipt() {
     let mut world = World::line([1, 2]);
     let unsent = world.plan(Some("000001-x"), 3, &mut Rng::with_seed(1));
     assert!(world.begin(&unsent));
+    assert_eq!(world.newest().unwrap(), "000002-x");
     world.take(&record_key("000002-x", 0));
     world.take(&receipt_key("000002-x"));
-    let survey = Survey::take(&world.store()).unwrap();
-    assert_eq!(survey.possible_heads(&world.store()).unwrap(), ["000002-x"]);
-}
-
-/// Q396, which is open: a sender that is killed before its record leaves the same.
-#[test]
-#[should_panic(expected = "an older backup is chosen")]
-fn a_restore_does_not_pass_over_a_missing_record_without_a_receipt() {
-    let world = World::line([1, 2]);
-    world.take(&record_key("000002-x", 0));
-    world.take(&receipt_key("000002-x"));
-    assert!(world.newest().is_err(), "an older backup is chosen");
+    let refusal = world.newest().expect_err("an older backup is chosen").to_string();
+    assert!(refusal.contains("000002-x"), "{refusal}");
 }

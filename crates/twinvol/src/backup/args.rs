@@ -44,7 +44,7 @@ pub(crate) enum BackupCommand {
     /// Remove old backups, at head office; the depot may be sending meanwhile
     ///
     /// The newest backup stays, and so do the last of each side of a divergence, and every copy. Nothing is
-    /// removed until all that stays has been checked. Rules that reach back three days or more also keep each
+    /// removed until all that stays has been checked. Any rule but a bare number, 1h or 1d also keeps each
     /// backup until three days after the next one arrived.
     Prune(Prune),
 }

@@ -13,7 +13,7 @@ use twinvol_backup::store::{Access, Damaged, SENT, Store, Target};
 use twinvol_backup::survey::Survey;
 use twinvol_backup::{check, prune};
 use twinvol_host::system::service::owner;
-use twinvol_host::units::{blocks, date, size};
+use twinvol_host::units::{blocks, date, size, unix_time};
 
 use super::args;
 use crate::print_json;
@@ -112,7 +112,7 @@ fn tell_of_unfinished(catalogue: &Catalogue) {
 pub(super) fn check(target: &Target) -> Result<()> {
     let store = open(target)?;
     let survey = Survey::take(&store)?;
-    let catalogue = &survey.catalogue;
+    let (catalogue, overdue) = (&survey.catalogue, survey.overdue(&store, unix_time().as_secs())?);
     tell_of_unfinished(catalogue);
     for name in &survey.doubtful {
         eprintln!(
@@ -124,7 +124,7 @@ pub(super) fn check(target: &Target) -> Result<()> {
         eprintln!("WARNING: {count} object(s) are at keys where no depot writes, such as {key}.");
     }
     let check::Faults { mut volumes, files } = check::check(&store, catalogue)?;
-    volumes = survey.unexplained.clone().into_iter().chain(volumes).collect();
+    volumes = overdue.into_iter().chain(survey.unexplained.clone()).chain(volumes).collect();
     let records = catalogue.records();
     for name in records.iter().map(|it| &it.plan.name) {
         if !volumes.contains_key(name) && !files.contains_key(name) {

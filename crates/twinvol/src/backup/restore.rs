@@ -35,12 +35,6 @@ pub(crate) fn restore(args: &Restore) -> Result<()> {
         None => {
             let survey = Survey::take(&store)?;
             survey.check_no_head_is_lost(&store).context("nothing was restored")?;
-            for name in survey.possible_heads(&store)? {
-                eprintln!(
-                    "WARNING: backup {name} may have writes that the others lack, but has no record. It is unfinished, \
-                     or its record is lost; if so, put that back and restore again."
-                );
-            }
             survey.catalogue
         }
     };
