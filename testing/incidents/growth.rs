@@ -78,3 +78,23 @@ fn a_growth_that_cannot_be_is_refused_by_name_and_changes_nothing() {
     assert_mentions(&refusal("32MiB"), "while the nodes are separated");
     assert_eq!(pair.a.count("size_bytes"), 16 * MIB);
 }
+
+#[test]
+fn a_starting_node_serves_no_client_that_it_has_told_the_size_from_before_a_growth() {
+    let pair = depot().cuttable().size_bytes(16 * MIB).start();
+    pair.a.configure("peer_search = '60s'");
+    Record::written(&pair.b, 0..3);
+    let old = snapshot(&pair, &pair.a);
+    pair.a.run("grow", &["32MiB"]).ok();
+    let record = Record::written(&pair.b, 24 * MIB / BLOCK..24 * MIB / BLOCK + 3);
+    pair.a.kill();
+    pair.link().cut();
+    // Nothing on its disks shows a rollback of the whole machine.
+    roll_back_store(&pair.a, &old.join("data"));
+    roll_back_memo(&pair.a, &old.join("memo"));
+    pair.a.start();
+    let mut early = pair.a.reader();
+    pair.rejoin("connected");
+    assert!(early.read(0, 512).is_err(), "it was told the old size, and is served");
+    pair.assert_level(&record);
+}

@@ -10,7 +10,7 @@ use std::time::Instant;
 use serde_json::json;
 use tempfile::NamedTempFile;
 use twinvol_rig::nbd::Uri;
-use twinvol_rig::{Node, Output, Pair, Side, run, tied_command};
+use twinvol_rig::{Node, Output, Pair, Side, run, tied_command, wait_until};
 
 use crate::support::*;
 
@@ -517,6 +517,34 @@ fn a_write_into_an_import_that_is_being_fetched_overwrites_no_only_instance_of_a
         pair.rejoin("connected");
         pair.assert_level(&later);
         assert!(!was_level || pair.b.copies().len() == 1);
+    }
+}
+
+#[test]
+fn a_write_through_the_peer_after_an_import_leaves_no_copy_that_mixes_both_volumes() {
+    let pair = depot().size_bytes(SMALL).config("access = 'shared'").start();
+    let first = Record::written(&pair.a, 0..10);
+    let old = snapshot(&pair, &pair.b);
+    Record::written(&pair.b, 10..11);
+    pair.limit_resync(PAUSE);
+    pair.b.kill();
+    wait_for_clients(&pair.a, &[]);
+    pair.a.wait_for("separated");
+    import(&pair.a, &image(&pair, "new", MIB)).ok();
+    roll_back_store(&pair.b, &old.join("data"));
+    pair.b.start();
+    pair.wait_for("resyncing");
+    let later = Record::written(&pair.b, 0..3);
+    pair.limit_resync(RESUME);
+    pair.wait_for("connected");
+    pair.assert_level(&later);
+    wait_until("b has each copy", || pair.b.copies().iter().all(|it| it["complete"] == true));
+    let copies = Vec::from_iter(pair.b.copies().into_iter().filter(|it| it["in_flight"] != true));
+    assert!(!copies.is_empty());
+    for copy in copies {
+        let file = pair.scratch().join(copy_id(&copy));
+        pair.b.run("export", &["--copy", copy_id(&copy), text(&file)]).ok();
+        first.assert_in_image(&file);
     }
 }
 

@@ -12,9 +12,10 @@ impl Node {
     }
 
     /// A new or restored server knows only the size that it was set up with, until it has met the peer.
+    /// A node that is still looking for it may have crashed in a `grow`, or have been rolled back unawares.
     pub fn may_have_missed_growth(&self) -> bool {
         let versions = &self.parts.versions;
-        versions.ledger().empty || versions.is_suspect()
+        versions.ledger().empty || versions.is_suspect() || self.timers.looking_until.is_some()
     }
 
     /// A copy keeps the size that the volume had when it was made.

@@ -121,10 +121,32 @@ impl Versions {
     /// Whether an import between the two has left a copy that this node does not have whole. Until it has, `old`
     /// may be this disk's only instance of any block in that copy.
     pub(super) fn awaits_copy_of_import(&self, old: &Tip, new: &Tip) -> bool {
-        let is_here = |it| self.is_whole(it) && self.set(Set::Lost(it)).is_empty();
-        let awaited = self.catalogue.copies().iter().filter(|it| !it.version.is_some_and(is_here));
-        let mut imports = awaited.filter_map(|it| self.import_of(&it.listing));
-        imports.any(|import| self.is_between(import, old, new)) && !self.is_blank(old)
+        !self.awaited_copies_of_imports(old, new).is_empty() && !self.is_blank(old)
+    }
+
+    fn awaited_copies_of_imports(&self, old: &Tip, new: &Tip) -> Vec<&Tip> {
+        let awaited = self.catalogue.copies().iter().filter(|it| !self.is_here(it.version));
+        let is_between = |it| self.is_between(it, old, new);
+        let between = awaited.filter(|it| self.import_of(&it.listing).is_some_and(is_between));
+        between.filter_map(|it| it.listing.tip.as_ref()).collect()
+    }
+
+    fn is_here(&self, version: Option<VersionId>) -> bool {
+        version.is_some_and(|it| self.is_whole(it) && self.set(Set::Lost(it)).is_empty())
+    }
+
+    /// A whole copy on this disk has each write that `old` shares with the awaited ones. The rest of `old` has
+    /// come through the peer since, so `old` itself mixes two volumes.
+    pub(super) fn has_kept_volume_from_before_import(&self, old: &Tip, new: &Tip) -> bool {
+        let is_kept = |shared: Tip| {
+            let here = self.catalogue.ordinary().filter(|it| self.is_here(it.version));
+            let mut tips = here.filter_map(|it| it.listing.tip.as_ref());
+            tips.any(|it| self.history.are_equal(it, &shared))
+        };
+        let shared = |awaited| self.history.exactly_common([old, awaited], |_| false);
+        self.awaited_copies_of_imports(old, new)
+            .into_iter()
+            .all(|it| shared(it).is_some_and(is_kept))
     }
 
     /// This node has set its volume aside since the last import's copy was listed.
