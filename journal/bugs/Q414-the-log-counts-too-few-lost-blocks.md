@@ -1,6 +1,6 @@
 # Q414: The audit log counts too few lost blocks
 
-Status: open
+Status: fixed
 Found by: an independent tester.
 
 ## How it showed
@@ -9,16 +9,16 @@ Found by: an independent tester.
 
 ## Cause
 
-After the first hole, news waits for the next pass. A write to both volumes does not log the holes under it, as a lone one does since Q395.
+After the first hole, news waits for the next pass. A write to both volumes did not log the holes under it, as a lone one does since Q395.
 
 ## Fix
 
-None was built. By reading, to log those holes too would open a case for each block that the peer still has.
+It now does, if the log already has a hole that is still there (`versions/unreadable.rs`). Without that condition it would open a case for a block that the peer still has.
 
 ## Cost
 
-None.
+Beside a logged hole, the count can include one that the peer was about to mend. It is an upper bound.
 
 ## Test
 
-None. It shows only within that quarter of a second, so a test would not fail every time.
+`each_sale_that_both_disks_have_lost_is_counted_although_it_is_written_over_at_once`

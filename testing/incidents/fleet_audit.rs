@@ -721,3 +721,19 @@ fn a_mirrored_sale_that_goes_bad_is_logged_if_it_is_written_over_before_the_peer
     york.assert_level(&record);
     assert_eq!(open(&office.audit(&["--all"])), ["york unreadable unexplained"]);
 }
+
+/// Q414.
+#[test]
+fn each_sale_that_both_disks_have_lost_is_counted_although_it_is_written_over_at_once() {
+    let york = depot().config("scrub_per_second = '0'\npatience = '30s'").start();
+    let record = Record::written(&york.a, 0..10);
+    for node in york.nodes() {
+        wait_for_rest(node);
+        [1, 3, 5].into_iter().for_each(|block| rot(node, &record, block));
+    }
+    let mut tool = york.a.client();
+    assert!([1, 3, 5].into_iter().all(|block| tool.read(block * 4096, 4096).is_err()));
+    tool.write(0, &[0; 10 * 4096]).unwrap();
+    let counts = |node| entries(node, "lost").iter().any(|it| it["blocks"].as_u64() >= Some(3));
+    wait_until("the log counts all three", || york.nodes().into_iter().any(counts));
+}

@@ -77,6 +77,13 @@ impl Versions {
         }
     }
 
+    /// The same beside a level peer, which is asked for each hole at once. Only the news after a first loss waits.
+    pub(super) fn audit_further_holes_under(&mut self, blocks: Range<u32>) {
+        if self.set(Set::Lost(self.volume())).intersects(blocks) && self.logged_holes() > 0 {
+            self.audit_holes(true);
+        }
+    }
+
     /// That copy is about to be released, so its holes will never be read again.
     pub(super) fn audit_holes_of(&mut self, copy: CopyId) {
         if self.catalogue.version_of(copy).is_some_and(|it| !self.set(Set::Lost(it)).is_empty()) {
