@@ -6,6 +6,8 @@ simulator's incidents and stories, and the store's) and then more seeds, until o
 
 A bug's `test` is tried before all that, to save time. [The last run of the whole list](checks-0.4.0-last.md#the-planted-bugs) found three that nothing caught.
 
+A failure that is there with no bug planted catches nothing ([Q472](bugs/Q472-a-planted-bug-is-caught-by-another.md)). The row with no bug now fails, by [Q470](bugs/Q470-a-late-write-after-a-short-hang-of-the-memo.md).
+
 A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches in the product
 would have put the bugs into its source, and patch files break on every nearby edit. `make test`
 fails if a substitution no longer applies exactly once, or does not compile.
