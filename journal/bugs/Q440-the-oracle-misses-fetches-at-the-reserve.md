@@ -1,6 +1,6 @@
 # Q440: The oracle misses some fetches that reach the reserve
 
-Status: open, a mistake of the oracle
+Status: open, a mistake of the oracle in two of its three cases
 Found by: the simulator, in seed 7401602 `--switches --with trims,impatience,snapshots,leads`, and seed 7700308 `--lasting --with trims,impatience,snapshots`.
 
 ## How it shows
@@ -25,3 +25,12 @@ A pair that merges by itself needs no reserve once it has merged, so a better de
 ## Tests
 
 The stories `a-snapshot-is-given-up-during-a-merge` and `a-snapshot-is-given-up-before-the-node-says-diverged` list the failure as known.
+
+## An independent verdict
+
+It was judged by the promises, and by [Q7](Q07-snapshots-given-up-in-vain.md)'s rule that a snapshot goes only if that really makes the room. The oracle is unchanged.
+
+- **The merge is no false alarm.** It is a bug of the product, [Q471](Q471-a-snapshot-stops-at-the-reserve-for-good.md). The snapshot made room for nothing, since the other version had all arrived and no write waited. The pair was level 0.6 s later, and the node never fetched it, against O71.
+  So the oracle must not be widened to every session in which both sides wrote.
+- **The first write before the feed is a false alarm.** By the node's last measurement, the peer's writes did not fit beside the reserve, and G6 wants them on both disks. One snapshot of four went. With the disk left as it was for 10 s more, both writes were acknowledged, and the node never said `DISK_FULL`.
+- **The lost link is a false alarm too.** The snapshot was chosen for a fetch that had no room, and went 0.8 ms after the link. That fetch went on at the next meeting, 0.26 s later, and the node then mirrored. Had the cut lasted, the snapshot would have gone earlier than it had to.

@@ -19,3 +19,13 @@ The oracle was not widened. It would have to compare the length of such a reques
 ## Test
 
 The story `a-long-zeroing-is-refused-at-once` lists the failure as known.
+
+## An independent verdict
+
+It is a false alarm. The oracle is unchanged.
+
+- G54 lets such a zeroing fail with ENOSPC, and it really does not fit: a plain write of the same blocks fills that disk, and ends the mirroring.
+- That write then succeeds through the peer, as a zeroing of under 1 MiB does. But G39 promises that only for a node that is already `failed`, and this one is `connected`.
+- No snapshot goes, so [Q7](Q07-snapshots-given-up-in-vain.md)'s rule holds. By reading, `room_to_fill` counts what the snapshots hold as room, as O73 and Y119 demand. The story has no snapshot, so it does not test that.
+
+A later excuse should count the snapshots as room too.

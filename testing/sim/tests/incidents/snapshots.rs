@@ -403,6 +403,32 @@ fn a_snapshot_that_is_fetched_costs_an_older_one_only_if_it_then_fits() {
     }
 }
 
+/// Q471. After a cut in which only the peer wrote, the same disk gets it.
+#[test]
+#[should_panic = "the level pair has the snapshot on one disk"]
+fn a_snapshot_that_stopped_at_the_reserve_arrives_once_the_pair_is_level() {
+    for on_b in [&[][..], &[399]] {
+        let setup = Setup { reserve_blocks: Some(700), ..Setup::new(6, Layout::dense(400)) };
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(A, &Vec::from_iter(0..150), on_b);
+        take(&mut pair, A, "mon");
+        write_all(&mut pair, A, 0..150);
+        pair.limit_disk(B, Some(900));
+        pair.run_for(millis(1500));
+        pair.heal_link();
+        pair.run_for(millis(5000));
+        if !on_b.is_empty() {
+            pair.resolve(A, true).unwrap();
+        }
+        pair.run_for(millis(20_000));
+        assert_eq!(pair.status(B).state, State::Connected);
+        assert!(!crate::has_problem(&pair, B, Problem::DiskFull));
+        let has_it = pair.snapshots(B).iter().any(|it| it.complete);
+        assert!(has_it || !on_b.is_empty(), "it does not fit even in a resync");
+        assert!(has_it, "the level pair has the snapshot on one disk");
+    }
+}
+
 /// Q336. The disk could hold two volumes, but nothing more.
 #[test]
 fn a_resync_that_fits_only_without_a_margin_costs_no_snapshot() {
