@@ -17,7 +17,7 @@
 //! | `schema`, `plan` | What a table is, and how far each can be compared |
 //! | `value`, `lines`, `walk` | Rows, and files of them in the order of their keys |
 //! | `compare`, `change` | The three-way comparison, and what it finds |
-//! | `ties`, `moves`, `reuse`, `hidden`, `likeness`, `sieve` | Conflicts that come by way of another row |
+//! | `ties`, `moves`, `copies`, `reuse`, `hidden`, `likeness`, `sieve` | Conflicts that come by way of another row |
 //! | `transaction`, `trial`, `applied` | The SQL, trying it on the winner's version, and the mark that it leaves |
 //! | `output`, `case` | The folder's files, and the record by which `settle` checks them |
 
@@ -25,6 +25,7 @@ mod applied;
 pub mod case;
 mod change;
 mod compare;
+mod copies;
 mod engine;
 mod files;
 mod hidden;

@@ -28,6 +28,8 @@ pub(crate) struct Compared<'a> {
     pub(crate) may_be_remade: bool,
     /// `AUTOINCREMENT` or a sequence has given out its keys, so none comes twice.
     pub(crate) has_fresh_keys: bool,
+    /// The last of those keys on the loser, and on the winner.
+    pub(crate) last_numbers: [Option<i64>; 2],
     /// Its key is a number that SQLite or the application may make by adding 1 to the highest.
     pub(crate) reuses_keys: bool,
 }
@@ -170,6 +172,7 @@ impl<'a> Plan<'a> {
             let has_fresh_keys = loser.last_rowid(table).is_some()
                 || sole_key.is_some_and(|it| it.sequence.is_some());
             let reuses_keys = sole_key.is_some() && !has_fresh_keys;
+            let last_numbers = [loser, winner].map(|it| it.last_number(table, sole_key?));
             tables.push(Compared {
                 table,
                 key,
@@ -178,6 +181,7 @@ impl<'a> Plan<'a> {
                 may_be_remade,
                 reuses_keys,
                 has_fresh_keys,
+                last_numbers,
             });
         }
         let unlogged = versions.iter().flatten().flat_map(|it| &it.unlogged).map(Table::title);

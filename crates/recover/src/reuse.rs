@@ -20,7 +20,7 @@ use crate::moves::Moves;
 use crate::plan::Plan;
 use crate::scratch::Scratch;
 use crate::sieve::{HASH_DIGITS, Recent, hash};
-use crate::value::{self, Row};
+use crate::value::{self, Row, number};
 use crate::walk::Walk;
 
 /// So many rows whose own keys could have come again too count as much as one whose key could not.
@@ -38,10 +38,6 @@ pub(crate) struct Suspects {
     highest: HashMap<usize, (usize, HashSet<i64>)>,
     /// The tables that gained and lost no row on the loser, while others gained some.
     may_count: HashSet<usize>,
-}
-
-fn number(value: &value::Value) -> Option<i64> {
-    String::from_utf8_lossy(&value::loosely(value)).trim().parse().ok()
 }
 
 /// An updated row's key, and for each other column a hash of its value, and whether it has kept that.

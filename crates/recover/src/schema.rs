@@ -31,6 +31,12 @@ impl Catalogue {
         self.sequences.iter().find(|it| it.database.is_none() && it.name == table.name)?.last
     }
 
+    /// That this column's sequence has given out, or else the table's `AUTOINCREMENT`.
+    pub(crate) fn last_number(&self, table: &Table, column: &Column) -> Option<i64> {
+        let name = column.sequence.as_ref().unwrap_or(&table.name);
+        self.sequences.iter().find(|it| it.database == table.database && it.name == *name)?.last
+    }
+
     pub(crate) fn index(&self, like: &Index) -> Option<&Index> {
         self.indexes.iter().find(|it| it.name == like.name)
     }

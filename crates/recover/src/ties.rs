@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 
 use crate::change::{Conflict, Rows};
+use crate::copies::Copies;
 use crate::lines::{Lines, Sorter};
 use crate::moves::Moves;
 use crate::plan::Plan;
@@ -42,11 +43,13 @@ enum Topic {
     Claimed,
     /// It does not leave its old key, so it must not arrive under a new one.
     OldKey,
-    /// It does not leave its own table, so it must not arrive in another.
+    /// It stays in its own table, or the winner has removed it too, so it must not arrive in another.
     Unmoved,
+    /// The winner has given out this number too, and one side has moved its row to another table.
+    Numbered,
 }
 
-const CONFLICTS: [Conflict; 9] = [
+const CONFLICTS: [Conflict; 10] = [
     Conflict::ValueTaken,
     Conflict::ParentHeldBack,
     Conflict::StillReferredTo,
@@ -56,6 +59,7 @@ const CONFLICTS: [Conflict; 9] = [
     Conflict::KeyMaybeReused,
     Conflict::MaybeMoved,
     Conflict::MaybeMoved,
+    Conflict::KeyUsedByBoth,
 ];
 
 /// Causes sort before dependants.
@@ -116,6 +120,7 @@ struct TableTies {
     provides: Vec<Holder>,
     needs: Vec<Holder>,
     moves: Moves,
+    copies: Copies,
     /// The column of its key, if that may be given out again.
     reusable_key: Option<usize>,
 }
@@ -134,9 +139,12 @@ pub(crate) struct Facts {
 
 impl Ties {
     pub(crate) fn new(plan: &Plan<'_>, suspects: Suspects, scratch: &Scratch) -> Result<Ties> {
-        let moves = Moves::all(plan).into_iter();
-        let mut tables =
-            Vec::from_iter(moves.map(|moves| TableTies { moves, ..TableTies::default() }));
+        let moves = Moves::all(plan).into_iter().zip(Copies::all(plan));
+        let mut tables = Vec::from_iter(moves.map(|(moves, copies)| TableTies {
+            moves,
+            copies,
+            ..TableTies::default()
+        }));
         let (mut referred_to, mut met_by_any) = (BTreeSet::new(), BTreeSet::new());
         for (child, ties) in plan.tables.iter().map(|it| it.table).zip(&mut tables) {
             let holders = child.references.iter().filter_map(|reference| {
@@ -219,7 +227,18 @@ impl Ties {
         }
         let held = |name| Some(Held { exact: String::new(), loose: Some(name), any: None });
         let of_key = |(table, key)| held(format!("{table}.{key}"));
+        let [losers_numbers, winners_numbers] = ties.copies.numbers(rows);
+        for number in winners_numbers.into_iter().map(held) {
+            add(Topic::Numbered, &number, CAUSE, None)?;
+        }
         if change.is_some() {
+            for number in losers_numbers.into_iter().map(held) {
+                add(Topic::Numbered, &number, DEPENDANT, change)?;
+            }
+            add(Topic::Unmoved, &ties.copies.gone_on_both(rows).and_then(held), CAUSE, change)?;
+            for original in ties.copies.originals(rows).map(held) {
+                add(Topic::Unmoved, &original, DEPENDANT, change)?;
+            }
             if rows.after.is_none() || self.suspects.may_overwrite(rows) {
                 for departure in ties.moves.departures(rows).map(held) {
                     add(Topic::Moved, &departure, DEPENDANT, change)?;

@@ -94,6 +94,11 @@ pub(crate) fn printable(text: &str) -> String {
     text.chars().map(|it| -> String { shown(it) }).collect()
 }
 
+/// The whole number that it is, in whatever form.
+pub(crate) fn number(value: &Value) -> Option<i64> {
+    String::from_utf8_lossy(&loosely(value)).trim().parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2482,3 +2482,114 @@ fn a_refund_goes_in_with_the_update_of_its_sale_or_waits_with_it() {
         assert_eq!(split.open("winner").sql(&(split.read("changes.sql") + query)), counts);
     }
 }
+
+/// Each database, with the declaration of a key that it numbers.
+const NUMBERED: [(Splitter, &str); 2] =
+    [(Split::sqlite, "INTEGER PRIMARY KEY AUTOINCREMENT"), (Split::postgres, "serial PRIMARY KEY")];
+
+/// Two sales, and an archive with a key of its own.
+fn archiving_depot(number: &str) -> String {
+    format!(
+        "CREATE TABLE sales (id int PRIMARY KEY, pence int); INSERT INTO sales VALUES (1, 450), (2, 450);
+        CREATE TABLE archive (id text PRIMARY KEY, {number} int, pence int);"
+    )
+}
+
+fn archive_on(side: &str) -> String {
+    format!("INSERT INTO archive SELECT '{side}' || id, id, pence FROM sales; DELETE FROM sales;")
+}
+
+/// Q460.
+#[test]
+fn a_sale_that_both_sides_archived_is_not_doubled() {
+    for split in [Split::sqlite, Split::postgres] {
+        let loser = format!("INSERT INTO sales VALUES (3, 450); {}", archive_on("b"));
+        let split = split(&archiving_depot("sale_id"), &loser, &archive_on("a"));
+        split.recover();
+        let sql = split.read("changes.sql") + "SELECT id FROM archive ORDER BY id;";
+        assert_eq!(split.open("winner").sql(&sql), "a1\na2\nb3");
+    }
+}
+
+/// Q460.
+#[test]
+fn a_sale_that_the_winner_voided_does_not_come_back_in_the_archive() {
+    let split = Split::sqlite(
+        "CREATE TABLE sales (ticket TEXT PRIMARY KEY, pence); INSERT INTO sales VALUES ('T1', 450);
+        CREATE TABLE archive (n INTEGER PRIMARY KEY, ticket, pence);",
+        "INSERT INTO archive SELECT NULL, * FROM sales; DELETE FROM sales;",
+        "DELETE FROM sales;",
+    );
+    split.recover();
+    assert_eq!(split.list(), ["archive insert 1 maybe_moved", "sales delete T1 same_on_winner"]);
+}
+
+/// Q460, still open.
+#[test]
+#[should_panic(expected = "the sales are doubled")]
+fn a_sale_that_both_sides_archived_is_not_doubled_under_other_names() {
+    let split = Split::sqlite(&archiving_depot("old"), &archive_on("b"), &archive_on("a"));
+    assert_eq!(split.recover().conflicts, 4, "the sales are doubled");
+}
+
+#[test]
+fn sales_go_in_though_both_sides_have_removed_rows_like_them() {
+    let purge = "DELETE FROM archive; DELETE FROM baskets;";
+    let split = Split::sqlite(
+        "CREATE TABLE sales (id INT PRIMARY KEY, seat, pence);
+        CREATE TABLE archive (id INT PRIMARY KEY, seat, pence); INSERT INTO archive VALUES (1, 7, 450);
+        CREATE TABLE baskets (id TEXT PRIMARY KEY, seat, pence); INSERT INTO baskets VALUES ('k', 8, 450);",
+        &format!("INSERT INTO sales VALUES (2, 7, 450), (3, 8, 450); {purge}"),
+        purge,
+    );
+    split.recover();
+    assert_eq!(split.list()[2..], ["sales insert 2", "sales insert 3"]);
+}
+
+/// The loser sells three tickets and the winner two, from the same number on. Then each runs its job.
+fn list_after_jobs((split, key): (Splitter, &str), [loser, winner]: [&str; 2]) -> Vec<String> {
+    let split = split(
+        &format!(
+            "CREATE TABLE sales (id {key}, side text); CREATE TABLE archive (id int PRIMARY KEY, side text);"
+        ),
+        &format!("INSERT INTO sales (side) VALUES ('b'), ('b'), ('b'); {loser}"),
+        &format!("INSERT INTO sales (side) VALUES ('a'), ('a'); {winner}"),
+    );
+    split.recover();
+    split.list()
+}
+
+/// Q461. PostgreSQL's crash has moved the winner's sequence past the third number, which is free all the same.
+#[test]
+fn a_number_that_both_sides_gave_out_is_a_conflict_though_one_has_archived_it() {
+    let job = "INSERT INTO archive SELECT * FROM sales; DELETE FROM sales;";
+    for database in NUMBERED {
+        for (jobs, table) in [(["", job], "sales"), ([job, ""], "archive")] {
+            let expected = ["1 key_used_by_both", "2 key_used_by_both", "3"];
+            let expected = expected.map(|it| format!("{table} insert {it}"));
+            assert_eq!(list_after_jobs(database, jobs), expected);
+        }
+    }
+}
+
+/// Q461, still open: these rows are just those of a queue that the winner has sent.
+#[test]
+#[should_panic(expected = "a number is used twice")]
+fn a_number_that_both_sides_gave_out_is_a_conflict_though_the_winner_has_exported_it() {
+    let list = list_after_jobs(NUMBERED[0], ["", "DELETE FROM sales;"]);
+    assert_eq!(list[0], "sales insert 1 key_used_by_both", "a number is used twice");
+}
+
+#[test]
+fn a_table_with_the_same_columns_and_numbers_of_its_own_is_no_archive() {
+    for (split, key) in NUMBERED {
+        let split = split(
+            &format!(
+                "CREATE TABLE sales (id {key}, pence int); CREATE TABLE refunds (id {key}, pence int);"
+            ),
+            "INSERT INTO sales (pence) VALUES (450);",
+            "INSERT INTO sales (pence) VALUES (450); DELETE FROM sales; INSERT INTO refunds (pence) VALUES (450);",
+        );
+        assert_eq!(split.recover().conflicts, 0);
+    }
+}
