@@ -173,6 +173,22 @@ impl Split {
     }
 }
 
+/// A test for each case of an open bug. One test of them all would stop at the first.
+macro_rules! expected_failures {
+    ($check:ident, $harm:literal, $($case:ident($($argument:expr),*),)+) => {
+        mod $check {
+            use super::*;
+            $(
+                #[test]
+                #[should_panic(expected = $harm)]
+                fn $case() {
+                    $check($($argument),*);
+                }
+            )+
+        }
+    };
+}
+
 fn assert_mentions(text: &str, part: &str) {
     assert!(text.contains(part), "{part:?} is not in:\n{text}");
 }
@@ -1457,12 +1473,13 @@ fn an_exported_sale_is_not_overwritten_by_the_next_days_sale_of_its_seat() {
 }
 
 /// Q26, still open.
-#[test]
-#[should_panic(expected = "the payment is booked on another sale")]
-fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name() {
-    for split in [Split::sqlite, Split::postgres] {
-        assert_a_payment_stays_with_its_sale(split, "text", ["'T1'", "'T2'"]);
-    }
+fn a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name(split: Splitter) {
+    assert_a_payment_stays_with_its_sale(split, "text", ["'T1'", "'T2'"]);
+}
+expected_failures! {
+    a_payment_is_not_booked_on_a_sale_that_the_application_gave_the_same_name, "the payment is booked on another sale",
+    sqlite(Split::sqlite),
+    postgres(Split::postgres),
 }
 
 /// A key's declaration, and its columns.
@@ -1499,19 +1516,23 @@ fn assert_a_payment_stays_with_the_first_sale(split: Splitter, key: [&str; 2]) {
 }
 
 /// Q26, still open.
-#[test]
-#[should_panic(expected = "the payment is booked on another sale")]
-fn a_payment_is_not_booked_on_a_sale_that_took_the_text_key_of_an_old_one() {
-    assert_a_payment_stays_with_the_first_sale(Split::sqlite, TEXT);
-    assert_a_payment_stays_with_the_first_sale(Split::postgres, TEXT);
+fn a_payment_is_not_booked_on_a_sale_that_took_the_text_key_of_an_old_one(split: Splitter) {
+    assert_a_payment_stays_with_the_first_sale(split, TEXT);
+}
+expected_failures! {
+    a_payment_is_not_booked_on_a_sale_that_took_the_text_key_of_an_old_one, "the payment is booked on another sale",
+    sqlite(Split::sqlite),
+    postgres(Split::postgres),
 }
 
 /// Q26, still open.
-#[test]
-#[should_panic(expected = "the payment is booked on another sale")]
-fn a_payment_is_not_booked_on_a_sale_that_took_both_key_columns_of_an_old_one() {
-    assert_a_payment_stays_with_the_first_sale(Split::sqlite, PAIR);
-    assert_a_payment_stays_with_the_first_sale(Split::postgres, PAIR);
+fn a_payment_is_not_booked_on_a_sale_that_took_both_key_columns_of_an_old_one(split: Splitter) {
+    assert_a_payment_stays_with_the_first_sale(split, PAIR);
+}
+expected_failures! {
+    a_payment_is_not_booked_on_a_sale_that_took_both_key_columns_of_an_old_one, "the payment is booked on another sale",
+    sqlite(Split::sqlite),
+    postgres(Split::postgres),
 }
 
 /// Q26, still open: these rows are just those of an amended sale.
@@ -1522,17 +1543,20 @@ fn a_payment_is_not_booked_on_a_sale_that_took_a_number_below_the_last() {
 }
 
 /// Q26, still open: these rows are just those of a seat that was sold.
-#[test]
-#[should_panic(expected = "a mirrored sale is gone")]
-fn an_exported_sale_is_not_overwritten_whatever_its_key() {
-    for split in [Split::sqlite, Split::postgres] {
-        for key in [NUMBER, TEXT, PAIR] {
-            let split = split_with_key(split, key, [RESELL, ""]);
-            assert_eq!(split.recover().conflicts, 0);
-            fs::write(split.path("loser/york.csv"), "exported").unwrap();
-            assert_eq!(split.recover().conflicts, 1, "a mirrored sale is gone");
-        }
-    }
+fn an_exported_sale_is_not_overwritten_whatever_its_key(split: Splitter, key: [&str; 2]) {
+    let split = split_with_key(split, key, [RESELL, ""]);
+    assert_eq!(split.recover().conflicts, 0);
+    fs::write(split.path("loser/york.csv"), "exported").unwrap();
+    assert_eq!(split.recover().conflicts, 1, "a mirrored sale is gone");
+}
+expected_failures! {
+    an_exported_sale_is_not_overwritten_whatever_its_key, "a mirrored sale is gone",
+    sqlite_number(Split::sqlite, NUMBER),
+    sqlite_text(Split::sqlite, TEXT),
+    sqlite_pair(Split::sqlite, PAIR),
+    postgres_number(Split::postgres, NUMBER),
+    postgres_text(Split::postgres, TEXT),
+    postgres_pair(Split::postgres, PAIR),
 }
 
 fn beside_a_log(split: Splitter, base: &str, loser: &str) -> Split {
@@ -1698,12 +1722,13 @@ fn a_counter_goes_in_though_it_began_again_or_a_clerk_signed_on_beside_it() {
 }
 
 /// Q314, still open.
-#[test]
-#[should_panic(expected = "of them in conflict")]
-fn a_counter_that_began_again_goes_in_though_its_key_is_one_number() {
-    for key in ["INTEGER", "TEXT"] {
-        assert_a_days_counter_goes_in(key, ["1", "2"]);
-    }
+fn a_counter_that_began_again_goes_in_though_its_key_is_one_number(key: &str) {
+    assert_a_days_counter_goes_in(key, ["1", "2"]);
+}
+expected_failures! {
+    a_counter_that_began_again_goes_in_though_its_key_is_one_number, "of them in conflict",
+    integer("INTEGER"),
+    text("TEXT"),
 }
 
 /// Q315. The new sale passes for a counter, or has the old one's ten lines.
@@ -1833,26 +1858,23 @@ fn an_update_that_only_fills_a_null_goes_in_beside_a_log() {
 }
 
 /// Q302, still open.
-#[test]
-#[should_panic(expected = "a mirrored sale is gone")]
-fn an_exported_sale_is_not_overwritten_by_numbers_that_were_set_back_and_went_further() {
+fn an_exported_sale_is_not_overwritten_by_numbers_that_were_set_back_and_went_further(
+    (split, key): (Splitter, &str),
+    back: &str,
+) {
     let tuesday = MONDAY.replace("mon", "tue").replace("20", "25");
-    for (split, key, back) in [
-        (
-            Split::postgres as Splitter,
-            "serial PRIMARY KEY",
-            "SELECT setval('sales_id_seq', 1, false)",
-        ),
-        (Split::sqlite, "INTEGER PRIMARY KEY AUTOINCREMENT", "DELETE FROM sqlite_sequence"),
-    ] {
-        let split = split(
-            &format!("CREATE TABLE sales (id {key}, seat int, day text); {MONDAY}"),
-            &format!("DELETE FROM sales; {back}; {tuesday}"),
-            "",
-        );
-        fs::write(split.path("loser/monday.csv"), "exported").unwrap();
-        assert_mondays_sales_stay(&split, "20");
-    }
+    let split = split(
+        &format!("CREATE TABLE sales (id {key}, seat int, day text); {MONDAY}"),
+        &format!("DELETE FROM sales; {back}; {tuesday}"),
+        "",
+    );
+    fs::write(split.path("loser/monday.csv"), "exported").unwrap();
+    assert_mondays_sales_stay(&split, "20");
+}
+expected_failures! {
+    an_exported_sale_is_not_overwritten_by_numbers_that_were_set_back_and_went_further, "a mirrored sale is gone",
+    sqlite(NUMBERED[0], "DELETE FROM sqlite_sequence"),
+    postgres(NUMBERED[1], "SELECT setval('sales_id_seq', 1, false)"),
 }
 
 /// Q26, still open. The base has crashed, which moves a sequence on by up to 32. The winner has not.

@@ -1,0 +1,11 @@
+# Expected failures of `recover` that were split
+
+Not yet checked independently.
+
+Each of these ran several cases, and so stopped at the first. Each case is now a test of its own, with the same history, checks and expected message.
+
+| Test | Cases |
+|---|---|
+| `…_gave_the_same_name`, `…_took_the_text_key_of_an_old_one`, `…_took_both_key_columns_of_an_old_one`, `…_set_back_and_went_further` | SQLite and PostgreSQL |
+| `an_exported_sale_is_not_overwritten_whatever_its_key` | Three keys in each database |
+| `a_counter_that_began_again_goes_in_though_its_key_is_one_number` | Two types of key |
