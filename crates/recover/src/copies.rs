@@ -44,7 +44,8 @@ fn places(source: &Compared<'_>, other: &Compared<'_>) -> Option<Vec<usize>> {
 /// Whether this column of `other` counts by itself, and so does not have the numbers of `source`.
 fn counts_alone(source: &Compared<'_>, other: &Compared<'_>, column: usize) -> bool {
     match &other.table.columns[column].sequence {
-        None => other.has_fresh_keys && other.key == [column],
+        // `AUTOINCREMENT` shows only once a side has used it.
+        None => other.key == [column] && other.last_numbers != [None, None],
         sequence => *sequence != source.table.columns[source.key[0]].sequence,
     }
 }
