@@ -693,3 +693,47 @@ twinvol_rig::twins! {
     a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked,
     a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged,
 }
+
+/// Open: K33's rest. The memo has no room for so many.
+#[test]
+#[should_panic(expected = "entries have died with the disk")]
+fn every_entry_that_waits_for_the_log_outlasts_the_data_disk() {
+    let pair = Servers::start(depot());
+    settled(&pair.a);
+    fs::rename(log_file(&pair.a), pair.a.settings.dir.join("aside")).unwrap();
+    fs::create_dir(log_file(&pair.a)).unwrap();
+    let set = |mib: &usize| pair.a.run("set", &[&format!("reserve={mib}MiB")]).succeeded();
+    let made = (1..=240).filter(set).count();
+    pair.fail_disk(Side::A);
+    let logged = all(&restart_with_the_memo_alone(&pair), "setting").len();
+    assert!(logged >= made, "entries have died with the disk: {logged} of {made} are left");
+}
+
+/// Open: K55's rest. Root puts back all that the node had before the entry.
+#[test]
+#[should_panic(expected = "the entry is gone unnoticed")]
+fn root_cannot_take_back_an_entry_that_the_peer_has_not_heard_of() {
+    let pair = depot().start();
+    let (node, earlier) = (&pair.a, pair.scratch().join("earlier"));
+    pair.b.stop();
+    node.stop();
+    copy_dir(&node.settings.dir, &earlier);
+    node.start();
+    node.run("set", &["reserve=77MiB"]).ok();
+    assert_one(&settled(node), "setting", json!({ "new": "77MiB" }));
+    node.stop();
+    roll_back_store(node, &earlier.join("data"));
+    roll_back_memo(node, &earlier.join("memo"));
+    for file in fs::read_dir(&earlier).unwrap().map(Result::unwrap) {
+        if file.path().is_file() && !text(file.file_name().as_ref()).starts_with("memo") {
+            fs::copy(file.path(), node.settings.dir.join(file.file_name())).unwrap();
+        }
+    }
+    pair.start();
+    pair.wait_for("connected");
+    let shows_it = |node: &Node| {
+        let audit = node.run("audit", &["--json"]);
+        !audit.succeeded() || audit.stdout.contains("77MiB")
+    };
+    assert!(pair.nodes().into_iter().any(shows_it), "the entry is gone unnoticed");
+}

@@ -581,3 +581,23 @@ fn a_salvage_around_a_ruined_merge_has_both_sides_sales_or_says_that_it_may_not(
     pair.b.run("export", &[text(&image), "--cold"]).ok();
     on_b.assert_in_image(&image);
 }
+
+/// Open. A checksum has 32 bits.
+#[test]
+#[should_panic(expected = "the damage is served as data")]
+fn damage_that_keeps_a_blocks_checksum_is_not_served() {
+    let [written, damaged] = crate::overtaken::pages_with_one_checksum();
+    let pair = depot().config(NO_SCRUB).start();
+    pair.a.client().write(0, &written).unwrap();
+    pair.b.stop();
+    sweep(&pair.a);
+    for path in ["log", "blocks"].map(|name| data_dir(&pair.a).join(name)) {
+        let file = File::options().write(true).open(&path).unwrap();
+        for offset in pages(&path, |page| page == written) {
+            file.write_all_at(&damaged, offset).unwrap();
+        }
+        file.sync_all().unwrap();
+    }
+    let read = pair.a.reader().read(0, 4096);
+    assert!(!read.is_ok_and(|it| it == damaged), "the damage is served as data");
+}

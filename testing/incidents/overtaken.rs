@@ -98,7 +98,7 @@ fn a_write_that_a_hung_memo_held_up_does_not_land_on_a_newer_one() {
 }
 
 /// Two states of a page with a counter, whose checksums are equal.
-fn pages_with_one_checksum() -> [Vec<u8>; 2] {
+pub(crate) fn pages_with_one_checksum() -> [Vec<u8>; 2] {
     let (state, mut seen) = (|count: u32| page(&format!("tickets sold: {count}")), HashMap::new());
     let twin =
         |count| Some([seen.insert(twinvol_store::checksum(0, &state(count)), count)?, count]);

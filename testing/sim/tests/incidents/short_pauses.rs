@@ -1,6 +1,6 @@
 //! A node stands still for less than its own link timeout, and its peer goes on all the same.
 
-use twinvol_mirror::{Config, Notice, Problem, RequestError, RequestId, State};
+use twinvol_mirror::{Config, Export, Notice, Problem, RequestError, RequestId, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
@@ -338,4 +338,37 @@ fn a_standby_that_has_had_a_lease_since_its_pause_was_not_down() {
         pair.run_for(millis(8000));
         assert!(!has_problem(&pair, side.peer(), Problem::WasDown));
     }
+}
+
+/// A virtual server stands still, and its network comes back a moment after it.
+fn read_on_waking(clock_stands_still: bool) {
+    let mut pair = filled_pair(1);
+    pair.run_for(millis(10_000));
+    let began = pair.now();
+    pair.pause(B, true);
+    pair.cut_link();
+    let sale = pair.write(A, 1);
+    pair.run_for(millis(3000));
+    if clock_stands_still {
+        let paused = pair.now().saturating_sub(began);
+        pair.hold_clock_back(B, paused);
+    }
+    pair.pause(B, false);
+    let cells = pair.layout().block(1);
+    let read = pair.start_read(B, Export::Volume, cells.start..cells.start + 1);
+    pair.run_for(millis(10));
+    pair.heal_link();
+    assert_eq!(pair.wait_for(read), Ok(vec![sale]), "it answers with old data");
+}
+
+#[test]
+fn a_server_that_was_paused_without_its_clocks_gives_no_old_data() {
+    read_on_waking(false);
+}
+
+/// Open: L13's rest.
+#[test]
+#[should_panic(expected = "it answers with old data")]
+fn a_server_that_was_paused_with_its_clocks_gives_no_old_data() {
+    read_on_waking(true);
 }
