@@ -32,4 +32,4 @@ We chose that because a snapshot cannot be taken again, and the operator can sti
 
 It cannot take part in a `resolve`, and that stays so. G12 and G13 promise that both versions are whole on both nodes before the loser switches, and G50 that no part of either is given up.
 A disk that cannot hold the two cannot keep those promises. To resolve with the loser's sales on one disk only would be a new, weaker kind of `resolve`.
-What has changed is that all which may be given up now counts as room for it.
+What has changed is that all which may be given up now counts as room for it. `a_node_without_room_for_the_others_version_can_resolve` shows the rest, and is expected to fail.

@@ -278,7 +278,7 @@ to start, and changes nothing. A small gap that the sample misses, in a copy of 
 **A clone** of a node's directory is refused as that node's peer.
 
 **Flipped bits in data** are never served. They are repaired from the peer if it has that very version, on a read, by `verify`, which reads the copies too, or by the background
-scrub. The checksum has 32 bits, so one damaged block in four billion would pass.
+scrub. The checksum has 32 bits, so one damaged block in four billion would pass, as `damage_that_keeps_a_blocks_checksum_is_not_served` shows.
 
 **A block that neither disk can read** is a *hole*. It gives EIO, and is reported as lost. A read error may pass, so:
 

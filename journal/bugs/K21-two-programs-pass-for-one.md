@@ -32,3 +32,8 @@ An independent review found that this holds only for NBD as it is used here. A t
 ## In 0.4.0
 
 Addresses, certificates and users name nobody: see [tickets](../tickets.md). Test: `no_program_passes_for_a_holder_at_the_same_address`. The test of the hidden `nbd-client` went with its code.
+
+## The test of what is open
+
+`two_hosts_that_share_a_ticket_do_not_both_write` and `two_clients_of_a_local_proxy_do_not_both_write_without_a_ticket` are expected to fail.
+In the first, the second host's write closes the first host's connection, but that host gets in again when it reconnects.

@@ -25,3 +25,7 @@ An independent review found that this holds only for NBD as it is used here. A t
 ## In 0.4.0
 
 A rebuilt node knows no old ticket, and refuses the plain name to a process that is older than its run. So does a restored one. See [tickets](../tickets.md), which also says what a client without a ticket still risks. Tests: `a_holder_that_came_in_a_cut_does_not`, `a_rebuilt_server_refuses_a_ticket`, `a_ticket_outlasts_a_clean_disconnect`.
+
+## The test of what is open
+
+A resumed guest without a ticket has no test of its own, since it looks just like a new process. [K21](K21-two-programs-pass-for-one.md#the-test-of-what-is-open) has one of another cache that the node cannot see.

@@ -46,3 +46,7 @@ An independent review found that this holds only for NBD as it is used here. A t
 ## In 0.4.0
 
 On an exclusive volume, another ticket opens only once the old connection is closed, and a later connection of the same ticket overtakes it: see [tickets](../tickets.md). On a shared volume the two runs still look alike, and that is a limit. Tests: `a_dead_clients_write_in_a_proxy`.
+
+## The test of what is open
+
+`a_proxy_does_not_deliver_a_dead_clients_write_late_to_a_shared_volume` is expected to fail.

@@ -37,3 +37,7 @@ A release goes first in the memo, and seemed able to push an accepted setting ou
 ## Cost
 
 Two more saves of the memo for each decision while the disk is out.
+
+## The test of what is open
+
+`every_entry_that_waits_for_the_log_outlasts_the_data_disk` is expected to fail. Of its 240 entries, 94 were left.

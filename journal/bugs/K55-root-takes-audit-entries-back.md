@@ -30,3 +30,7 @@ So can any by two roots together, or beside a peer of an earlier release.
 ## Cost
 
 An optional field of 35 bytes in each pulse, and 80 in each `cut` entry. A restored or replaced server is `unexplained` at the next audit, even if the archive never had its lost entries.
+
+## The test of what is open
+
+`root_cannot_take_back_an_entry_that_the_peer_has_not_heard_of` is expected to fail.

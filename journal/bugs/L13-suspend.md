@@ -26,3 +26,7 @@ preloaded library, as the kernel would. Both fail on fd06d48. The original case 
 ## Cost
 
 None.
+
+## The test of what is open
+
+`a_server_that_was_paused_with_its_clocks_gives_no_old_data`, in the simulator, is expected to fail. The same pause with running clocks gives the new data.

@@ -37,3 +37,7 @@ helps, because those layers place by the time of a write and not by its offset.
 ## Tests
 
 `a_record_and_its_twin_lie_over_a_stretch_apart`, on ext4 with and without a journal, XFS and btrfs, measured by `filefrag`.
+
+## The test of what is open
+
+`a_record_and_its_twin_lie_apart_on_a_full_disk` is expected to fail. On the same disk with room, the blocks are moved.

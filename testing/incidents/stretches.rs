@@ -270,7 +270,7 @@ fn a_store_that_lacks_a_file_is_refused_with_the_reason_and_salvaged_if_it_can_d
 fn a_record_and_its_twin_lie_apart_on_a_full_disk() {
     let pair = depot_with_a_map();
     Record::written(&pair.a, 0..100);
-    pair.a.stop();
+    pair.nodes().iter().for_each(|node| node.stop());
     let [tree, image] = ["tree", "image"].map(|it| pair.scratch().join(it));
     fs::create_dir(&tree).unwrap();
     fs::rename(data_dir(&pair.a), tree.join("a")).unwrap();
@@ -279,7 +279,7 @@ fn a_record_and_its_twin_lie_apart_on_a_full_disk() {
     std::os::unix::fs::symlink(disk.join("a"), data_dir(&pair.a)).unwrap();
     disk.fill_but_for(MIB);
     pair.a.start();
-    pair.a.stop();
+    pair.a.kill();
     let [log, ring] = ["log", "log-twin"].map(|name| sectors(&disk.join("a").join(name)));
     let is_near = |place: &u64| log.values().any(|it| it.abs_diff(*place) <= MIB / BLOCK);
     assert!(!ring.values().any(is_near), "the ring is near the log");
