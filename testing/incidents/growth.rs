@@ -1,6 +1,6 @@
 //! `twinvol grow`.
 
-use twinvol_rig::{Node, Pair, Side};
+use twinvol_rig::{Node, Pair, Process, Side, wait_until};
 
 use crate::support::*;
 
@@ -96,5 +96,48 @@ fn a_starting_node_serves_no_client_that_it_has_told_the_size_from_before_a_grow
     let mut early = pair.a.reader();
     pair.rejoin("connected");
     assert!(early.read(0, 512).is_err(), "it was told the old size, and is served");
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_client_that_was_told_a_foreign_spares_size_is_closed_when_the_right_disk_comes() {
+    let other = depot().size_bytes(64 * MIB).start();
+    other.a.run("grow", &["128MiB"]).ok();
+    other.b.stop();
+    let pair = Servers::start(depot().size_bytes(64 * MIB));
+    let record = Record::written(&pair.a, 0..3);
+    let replace_disk = |files: Option<&Node>| {
+        pair.fail_disk(Side::B);
+        pair.fit_new_disk(Side::B);
+        files.inspect(|it| copy_dir(&data_dir(it), &data_dir(&pair.b)));
+        pair.b.run("attach", &[]).ok();
+    };
+    replace_disk(Some(&other.b));
+    let mut misled = pair.b.reader();
+    assert_eq!(misled.size_bytes(), 128 * MIB);
+    replace_disk(None);
+    pair.assert_level(&record);
+    assert!(misled.read(0, 512).is_err(), "it was told the spare's size, and is served");
+}
+
+#[test]
+fn a_pause_in_a_grow_closes_no_client() {
+    let pair = depot().size_bytes(16 * MIB).config("link_timeout = '4s'").start();
+    let (mut till, mut record) = (pair.a.client(), Record::default());
+    record.try_write(&mut till, 0..3).unwrap();
+    assert!(pair.b.pause());
+    // Once one of them is refused, the other has asked the peer.
+    let mut orders = [(); 2].map(|()| {
+        let mut grow = pair.a.twinvol("grow");
+        grow.arg("32MiB");
+        Process::spawn(grow)
+    });
+    wait_until("one is refused", || orders.iter_mut().any(|it| it.exit_status().is_some()));
+    assert!(pair.a.pause());
+    pair.b.resume();
+    pair.b.wait_for("separated");
+    pair.a.resume();
+    pair.wait_for("connected");
+    record.try_write(&mut till, 3..6).unwrap();
     pair.assert_level(&record);
 }

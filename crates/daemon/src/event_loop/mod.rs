@@ -442,6 +442,10 @@ impl EventLoop {
                     self.told_size_bytes = self.told_size_bytes.max(size_bytes);
                     self.clients.grow(size_bytes);
                 }
+                if let Notice::DiskAttached = notice {
+                    self.clients.disconnect_beyond(now, self.node.size_bytes());
+                    self.told_size_bytes = self.told_size_bytes.min(self.node.size_bytes());
+                }
                 if let Notice::DiskFailed { .. } = notice {
                     self.disk.is_said_to_have_failed(&self.node);
                 }

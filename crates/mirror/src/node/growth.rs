@@ -12,10 +12,11 @@ impl Node {
     }
 
     /// A new or restored server knows only the size that it was set up with, until it has met the peer.
-    /// A node that is still looking for it may have crashed in a `grow`, or have been rolled back unawares.
+    /// One that is in its first search for it may have crashed in a `grow`, or have been rolled back unawares.
     pub fn may_have_missed_growth(&self) -> bool {
         let versions = &self.parts.versions;
-        versions.ledger().empty || versions.is_suspect() || self.timers.looking_until.is_some()
+        let is_starting = self.memory.last_rule.is_none() && self.timers.looking_until.is_some();
+        versions.ledger().empty || versions.is_suspect() || is_starting
     }
 
     /// A copy keeps the size that the volume had when it was made.

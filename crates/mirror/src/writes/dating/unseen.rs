@@ -22,6 +22,8 @@ use crate::origin::Caller;
 const RECENT_WRITES: usize = 4096;
 /// As many are kept for the sake of a write that has yet to be judged. That is 17 s of a depot's peak.
 const MOST_WRITES: usize = 1 << 18;
+/// While more than the recent ones are kept, each lot of so many gets a summary.
+const LOT: u64 = RECENT_WRITES as u64;
 /// After so many more, it is worked out anew how many are needed.
 const WRITES_PER_REVIEW: u64 = 1024;
 
@@ -32,6 +34,8 @@ pub(super) struct Unseen {
     recent: VecDeque<Placed>,
     /// Those of each. Every write searches this, so it is kept apart.
     recent_blocks: VecDeque<Range<u32>>,
+    /// The blocks of a whole lot, by its number, so that a long search can pass over it.
+    lots: BTreeMap<u64, Summary>,
     /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
     /// How early a write may have been sent that the driver has yet to pass on. It awaits the next review.
@@ -44,6 +48,26 @@ pub(super) struct Unseen {
     link_read_by: Duration,
     /// Any block may be this new, although `recent` has no write to it.
     volumes_date: Duration,
+}
+
+/// Ranges in the order of their starts. Each ends where the furthest so far does.
+struct Summary(Vec<Range<u32>>);
+
+impl Summary {
+    fn of(ranges: impl Iterator<Item = Range<u32>>) -> Summary {
+        let (mut ranges, mut end) = (Vec::from_iter(ranges), 0);
+        ranges.sort_unstable_by_key(|it| it.start);
+        for range in &mut ranges {
+            end = range.end.max(end);
+            range.end = end;
+        }
+        Summary(ranges)
+    }
+
+    fn may_overlap(&self, blocks: &Range<u32>) -> bool {
+        let earlier = &self.0[..self.0.partition_point(|it| it.start < blocks.end)];
+        earlier.last().is_some_and(|it| it.end > blocks.start)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -172,6 +196,10 @@ impl Unseen {
         let all_begun_by = self.and_all_before(begun_by);
         self.recent.push_back(Placed { begun_by, all_begun_by, writer });
         self.recent_blocks.push_back(blocks);
+        if self.recent.len() > RECENT_WRITES && self.count_placed().is_multiple_of(LOT) {
+            let lot = self.recent_blocks.iter().rev().take(RECENT_WRITES).cloned();
+            self.lots.insert(self.count_placed() / LOT - 1, Summary::of(lot));
+        }
     }
 
     fn forget_down_to(&mut self, count: usize) {
@@ -183,6 +211,9 @@ impl Unseen {
             self.recent.pop_front();
             self.recent_blocks.pop_front();
             self.forgotten = (self.forgotten.0 + 1, oldest);
+            if self.forgotten.0.is_multiple_of(LOT) {
+                self.lots.remove(&(self.forgotten.0 / LOT - 1));
+            }
         }
     }
 
@@ -234,11 +265,17 @@ impl Unseen {
         // They are few as a rule, and a binary search would visit cold memory.
         let mut starts = (3..).map(|power| self.recent.len().saturating_sub(1 << power));
         let is_early_enough = |&at: &usize| at == 0 || self.recent[at].all_begun_by < time;
-        let mut first = starts.find(is_early_enough).unwrap_or(0).max(skipped);
-        if !any_overlaps(self.recent_blocks.range(first..), blocks) {
-            first = self.recent.len();
-        }
-        (self.recent.range(first..).zip(self.recent_blocks.range(first..)))
+        let first = starts.find(is_early_enough).unwrap_or(0).max(skipped);
+        let (forgotten, len) = (self.forgotten.0, self.recent.len());
+        let index = move |lot: u64| {
+            let index = usize::try_from((lot * LOT).saturating_sub(forgotten));
+            index.expect("they are few").clamp(first, len)
+        };
+        ((forgotten + first as u64) / LOT..self.count_placed().div_ceil(LOT))
+            .filter(move |lot| self.lots.get(lot).is_none_or(|it| it.may_overlap(blocks)))
+            .map(move |lot| index(lot)..index(lot + 1))
+            .filter(move |part| any_overlaps(self.recent_blocks.range(part.clone()), blocks))
+            .flat_map(|part| self.recent.range(part.clone()).zip(self.recent_blocks.range(part)))
             .filter(move |(it, its)| it.begun_by >= time && overlap(its, blocks))
             .map(|(it, _)| it.writer)
     }
@@ -360,6 +397,33 @@ mod tests {
         unseen.hold_back(at(400));
         unseen.keep_for([].into_iter());
         assert_eq!(unseen.recent.len(), RECENT_WRITES);
+    }
+
+    /// Q482.
+    #[test]
+    fn a_long_search_passes_over_most_lots_and_finds_what_a_plain_one_does() {
+        let (mut unseen, mut rng) = (Unseen::default(), fastrand::Rng::with_seed(1));
+        let mut some_blocks = || {
+            let start = rng.u32(..1 << 22);
+            start..start + if rng.u8(..) == 0 { rng.u32(1..5000) } else { rng.u32(1..4) }
+        };
+        for (round, needed_from) in (0..).zip([0, 0, 9_000, 41_000, 80_000, 80_000]) {
+            unseen.hold_back(at(needed_from));
+            unseen.keep_for([].into_iter());
+            for write in round * 20_000..(round + 1) * 20_000 {
+                unseen.placed(at(write), Some(write), some_blocks(), &Vetting::default());
+            }
+            let mut searched = 0;
+            for step in 0..100 {
+                let (since, blocks) = (at(round * 200 * step), some_blocks());
+                let all = unseen.recent.iter().zip(&unseen.recent_blocks);
+                let plain = all.filter(|(it, its)| it.begun_by >= since && overlap(its, &blocks));
+                assert!(unseen.writers_since(since, &blocks, 0).eq(plain.map(|it| it.0.writer)));
+                searched += unseen.lots.values().filter(|it| it.may_overlap(&blocks)).count();
+            }
+            assert!(unseen.lots.len().abs_diff(unseen.recent.len() / RECENT_WRITES) <= 1);
+            assert!(searched < 20 * unseen.lots.len(), "{searched} lots were searched");
+        }
     }
 
     /// The rest of Q323. A client that has closed cannot be asked, so its write is then dropped.
