@@ -16,7 +16,7 @@ Such a client is in doubt from its last sign of life, but the node remembered ot
 
 The node remembers every write since the oldest last sign of life of its writable TCP connections (`Client::unpassed_from`). The rule that judges a write is unchanged, and only knows more.
 
-**Cost:** while such a connection is idle, the node keeps up to 12 MiB. Its next writes each search that record, for about 0.1 ms at most, where they used to wait for a sign of life.
+**Cost:** while such a connection is idle, the node keeps up to 12 MiB. Its next writes each search that record, where they used to wait for a sign of life. That search caused [Q482](Q482-idle-clients-bursts-stall-all-writes.md).
 
 ## What is left
 
