@@ -21,11 +21,12 @@ It now searches the log at each new generation, for narrower signs (`prune/impor
 - a `copy` that no decision accounts for, and then a `switch` to a generation that is not marked.
 
 A `switch` alone is no sign, since each resync would keep a backup for good. So a case remains: the copy is made and released in a cut, and the sender never lists it.
+An independent tester showed another: the sender's server was replaced after the import, so that its log has only a `switch`.
 
 ## Cost
 
 `prune` reads the end of the audit log once for each backup with a new generation.
-One more backup can stay until `--drop`, if a new generation begins in the hour after an import, or if that part of the log is damaged.
+A backup can stay until `--drop` for each new generation in the hour after an import, or if that part of the log is damaged.
 
 ## Test
 

@@ -333,12 +333,8 @@ impl Catalogue {
 
     /// No whole backup is shown to have the sales of this plan. None has those of a copy.
     pub(crate) fn may_lack_writes_of(&self, plan: &Plan) -> bool {
-        let has_them = |whole: &Plan| {
-            whole.covers.contains(&plan.name)
-                || whole.earlier_tip.as_ref().is_some_and(|it| has_all(it, &plan.tip))
-        };
-        plan.kind == Kind::Copy
-            || !(plan.tip.is_empty() || self.backups().any(|it| has_them(&it.record.plan)))
+        let mut tips = self.backups().filter_map(|it| it.record.plan.earlier_tip.as_ref());
+        plan.kind == Kind::Copy || !(plan.tip.is_empty() || tips.any(|it| has_all(it, &plan.tip)))
     }
 
     /// That plan is of a copy that has been sent under a later name.

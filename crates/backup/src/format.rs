@@ -9,7 +9,7 @@
 //! kept/backups/NAME.N.json.zst   by `prune`: edition N of the same backup, on another base; the highest counts
 //! kept/data/NAME.N.WORD/SHA256.zst   by `prune`: a merged layer for that edition, from one try
 //! kept/data/SHA256.zst           the same, by a `prune` that kept no ledger
-//! kept/ledger/N.json.zst         by `prune`: its Ledger; the highest N of the newest line counts
+//! kept/ledger/N.json.zst         by `prune`: its Ledger; the highest N counts
 //! kept/pruned/NAME               by `prune`: this backup is removed; for readers that know no ledger
 //! kept/lock                      by `prune`, while it runs
 //! ```
@@ -79,9 +79,6 @@ pub struct Plan {
     pub lineage: Option<u64>,
     /// The history shows that it has every write of these backups.
     pub follows: Vec<String>,
-    /// And of these, which had no readable record. It does not need them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub covers: Vec<String>,
     /// It lacks writes of these, which an operator has decided against.
     pub sets_aside: Vec<String>,
     /// These were begun, and can never be finished.

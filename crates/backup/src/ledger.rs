@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use twinvol_host::units::unix_time;
 
 use crate::format::{Digest, JSON, LEDGER, VERSION};
 use crate::objects::{decompress, parse};
@@ -23,8 +22,6 @@ pub(crate) struct Ledger {
     format: u32,
     /// Tells one writer's from another's.
     word: String,
-    /// When the first of its line was written, in microseconds. A new line begins only if all are deleted.
-    begun: u64,
     /// It has taken in what was removed before there was a ledger.
     pub(crate) is_complete: bool,
     /// The backups that were whole, and stay.
@@ -39,7 +36,7 @@ pub(crate) struct Ledger {
     pub(crate) leaving: BTreeSet<String>,
     /// Backups and plans that never count again.
     pub(crate) removed: BTreeSet<String>,
-    /// The highest that is there, or 0.
+    /// 0 if there is none.
     #[serde(skip)]
     pub(crate) number: u64,
     /// When the target got it, by its own clock.
@@ -66,16 +63,9 @@ fn list(store: &Store) -> Result<BTreeMap<u64, Object>> {
 impl Ledger {
     /// Reads it only if it has changed.
     pub(crate) fn reload(known: &Arc<Ledger>, store: &Store) -> Result<Arc<Ledger>> {
-        let load = |key: &str| {
-            let load =
-                || Ok(parse(key, &decompress(key, &store.get(key, MOST_BYTES)?, MOST_BYTES)?)?);
-            Damaged::catch::<Ledger>(load())
-        };
         let mut failed = None;
         loop {
-            let mut all = list(store)?;
-            let numbers = Vec::from_iter(all.keys().copied());
-            let Some((number, Object { key, unix_seconds, .. })) = all.pop_last() else {
+            let Some((number, Object { key, unix_seconds, .. })) = list(store)?.pop_last() else {
                 return Ok(Arc::default());
             };
             if (number, unix_seconds) == (known.number, known.unix_seconds)
@@ -83,21 +73,14 @@ impl Ledger {
             {
                 return Ok(known.clone());
             }
-            let mut found = load(&key)?;
-            let mut has_failed = found.is_err();
-            for Object { key, .. } in all.values().rev() {
-                let Ok(best) = &mut found else { break };
-                match load(key)? {
-                    // The higher one was lost, and has been put back. A late first ledger is not complete.
-                    Ok(lower) if lower.is_complete && lower.begun > best.begun => *best = lower,
-                    lower => has_failed |= lower.is_err(),
-                }
-            }
-            // A later one may have replaced them.
-            if has_failed && failed.replace(numbers.clone()) != Some(numbers) {
-                continue;
-            }
-            let found = found.unwrap_or_else(|it| Ledger { damage: Some(it), ..Ledger::default() });
+            let load =
+                || Ok(parse(&key, &decompress(&key, &store.get(&key, MOST_BYTES)?, MOST_BYTES)?)?);
+            let found = match Damaged::catch(load())? {
+                // A later one may have replaced it.
+                Err(_) if failed.replace(number) != Some(number) => continue,
+                Err(damage) => Ledger { damage: Some(damage), ..Ledger::default() },
+                Ok(ledger) => ledger,
+            };
             return Ok(Ledger { number, unix_seconds, ..found }.into());
         }
     }
@@ -113,9 +96,6 @@ impl Ledger {
 
     /// As the next one. False if another prune has written one since.
     pub(crate) fn commit(&mut self, store: &Store) -> Result<bool> {
-        if self.number == 0 {
-            self.begun = unix_time().as_micros().try_into()?;
-        }
         (self.format, self.word, self.number) = (VERSION, random_word(), self.number + 1);
         if !store.save_json(&key(self.number), self)? {
             return Ok(false);

@@ -164,7 +164,6 @@ impl World {
             earlier_tip: None,
             lineage: Some(1),
             follows: base.map(String::from).into_iter().collect(),
-            covers: Vec::new(),
             sets_aside: Vec::new(),
             gives_up: Vec::new(),
             notes: Vec::new(),

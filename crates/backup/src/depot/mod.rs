@@ -27,9 +27,7 @@ use self::claim::{Claim, TakenOver};
 pub(crate) use self::node::RESTORED;
 pub use self::node::note_restore;
 pub use self::settings::Settings;
-use self::standing::{
-    Standing, covered, has_own_side, has_source, is_dead, since_last_backup, snapshot_of,
-};
+use self::standing::{Standing, has_own_side, has_source, is_dead, since_last_backup, snapshot_of};
 use crate::catalogue::Catalogue;
 use crate::format::{Kind, Plan, Record, VERSION};
 use crate::store::{Damaged, Store};
@@ -283,7 +281,6 @@ impl Depot {
             turn.beginnings <= MOST_BEGINNINGS,
             "the pair or its target keeps changing; try again"
         );
-        let covers = covered(turn.store, &self.catalogue, |it| node::lineage(&self.directory, it))?;
         let snapshot = match node::take(&self.directory, node::snapshot_name(number)) {
             Ok(snapshot) => snapshot,
             Err(error) => {
@@ -327,7 +324,6 @@ impl Depot {
             earlier_tip: Some(earlier_tip),
             lineage: after.id,
             follows: names(&standing.follows),
-            covers,
             sets_aside: [names(&standing.sets_aside), adopted].concat(),
             gives_up: dead.map(|it| it.name.clone()).collect(),
             notes: snapshot
@@ -399,7 +395,6 @@ impl Depot {
             earlier_tip: None,
             lineage: None,
             follows: Vec::new(),
-            covers: Vec::new(),
             sets_aside: Vec::new(),
             gives_up: Vec::new(),
             notes: [copy.describe()].into_iter().chain(flaws).collect(),

@@ -11,13 +11,7 @@ use twinvol_mirror::{BackupFlaw, State};
 
 use super::{node, send};
 use crate::catalogue::Catalogue;
-use crate::format::{Kind, Plan, Record, is_name_of_copy, plan_key};
-use crate::store::{Damaged, Store};
-
-/// Each takes a request at each backup.
-const MOST_COVERED: usize = 16;
-/// Far more than a depot's tip has. A longer one must not spoil the query, and so the backup.
-const MOST_GENERATIONS: usize = 64;
+use crate::format::{Kind, Plan, Record};
 
 pub(super) struct Standing<'a> {
     /// The latest backups all of whose writes the volume has. The newest comes first.
@@ -57,27 +51,6 @@ pub(super) fn is_dead(catalogue: &Catalogue, report: &Report, plan: &Plan) -> bo
     (would_know && !is_listed)
         || !send::is_viable(catalogue, plan)
         || catalogue.has_later_copy(plan)
-}
-
-/// The newest backups without a readable record all of whose writes the volume has.
-pub(super) fn covered(
-    store: &Store,
-    catalogue: &Catalogue,
-    lineage: impl Fn(&[WriteNumber]) -> Result<Lineage>,
-) -> Result<Vec<String>> {
-    let mut names = BTreeSet::from_iter(catalogue.faults().into_keys());
-    names.extend(catalogue.begun.keys().chain(&catalogue.given_up).cloned());
-    let mut found = Vec::new();
-    for name in names.into_iter().rev().filter(|it| !is_name_of_copy(it)).take(MOST_COVERED) {
-        let Ok((plan, _)) = Damaged::catch(store.load_json::<Plan>(&plan_key(&name)))? else {
-            continue;
-        };
-        if plan.is_sound(&name) && (1..=MOST_GENERATIONS).contains(&plan.tip.len()) {
-            let Lineage { has_all, is_replaced, .. } = lineage(&plan.tip)?;
-            found.extend((has_all && !is_replaced).then_some(name));
-        }
-    }
-    Ok(found)
 }
 
 /// The snapshots that were taken after the last whole backup's.
