@@ -117,10 +117,6 @@ It forgets its sales as soon as it meets a seller, and stands by. In the same pa
 | And take the service back if the other does not come to serve | Not built, for lack of time. It needs a move between diverged nodes that is safe in a cut, and a limit that a long recovery does not trip |
 | **Leave the seller alone** | Chosen. Sales that wait for `recover` cost less than a depot that waits for an operator |
 
-## A seller without a cable
-
-It neither stops its rival nor gives up its sales: both go on until it has the cable back, or is outsold. [Q431](bugs/Q431-a-seller-stops-for-one-without-a-cable.md) has the options.
-
 ## What is left
 
 - A read that comes within 5 s of an unrelated write counts as a sale. So a monitor that asks a member from another machine makes a standby look like a very slow seller.

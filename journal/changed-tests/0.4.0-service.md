@@ -27,12 +27,3 @@ These came with [the count of sales](../two-sellers.md#counting-sales), and were
 | `an_ipv4_client_of_an_ipv6_listener_has_its_ipv4_address` | It parsed lines of `/proc/net/tcp6`, which is not read any more | The same name, on real sockets |
 | `a_process_that_computes_is_at_work` | Its code moved to `work.rs` | The same test, there |
 | Installed: `virtual_machine` | Q71 | It has one more fault, a daemon that stays down |
-
-## A seller without a cable, and an idle guest (Q431, Q432)
-
-These are not yet checked independently.
-
-- The service's judge lets two linked nodes serve while they are diverged, and just one lacks its cable and is not known to have sold less. It now refuses a stop of the other for that one. No random schedule pulls a cable, so those are judged as before.
-- The simulated runner of a seller goes on reporting a missing cable while its daemon is down, as the real one does.
-- `a_seller_without_a_cable_hands_over_once_the_divergence_is_resolved` resolves 20 s after the meeting, and not 120 s. By then the other has sold more, and the first has stopped by itself. Its assertions are the same.
-- `a_depot_sells_on_if_the_better_of_two_sellers_has_no_cable` and `an_idle_virtual_machine_outlasts_a_restart_of_its_daemon` are no longer expected to fail.

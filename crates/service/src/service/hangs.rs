@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Act, Data, Node, ServiceStep};
+use twinvol_mirror::{Act, Data, ServiceStep};
 
 use super::state::Service;
 use crate::runner::{FailedCheck, Stage, Task};
@@ -27,24 +27,6 @@ const WITHOUT_VOLUME: Duration = Duration::from_secs(30);
 const STRANDED: &str = "this node has neither a disk nor its link";
 
 impl Service {
-    /// After a restart of the daemon, QEMU connects only at its next request, and its hold may lapse before that.
-    /// It has not lost the volume for as long as it lives, is not fenced, and has no rival.
-    pub(super) fn follow_absentees(&mut self, node: &Node) {
-        let has_mount = self.record.plan.as_ref().is_some_and(|it| !it.no_mount);
-        if has_mount || (self.runner.is_some() && !self.stage().may_have_mount()) {
-            self.absentees.clear();
-        }
-        if !self.absentees.is_empty() {
-            let absent = node.absent_processes();
-            self.absentees.retain(|it| absent.contains(it));
-        }
-        // The fenced are listed by name, and these by key. If these are more, one is not fenced.
-        self.has_idle_guest = !self.absentees.is_empty()
-            && self.outlook.holder.is_none()
-            && self.theirs.as_ref().is_none_or(|it| it.other_holder.is_none())
-            && self.absentees.len() > node.status().fenced.len();
-    }
-
     /// `was_away`: this daemon has stood still. `was_written`: the volume has changed since the last turn.
     pub(super) fn note_signs_of_life(&mut self, was_away: bool, was_written: bool) {
         let has_mount = self.record.plan.as_ref().is_none_or(|it| !it.no_mount);
@@ -61,8 +43,7 @@ impl Service {
         let was_written =
             was_written && self.theirs.as_ref().is_none_or(|it| it.other_holder.is_none());
         let is_running = self.stage() == Stage::Running;
-        let is_open = was_written || self.outlook.holder.is_some() || self.has_idle_guest;
-        if is_excused || !is_running || has_mount || is_open {
+        if is_excused || !is_running || has_mount || was_written || self.outlook.holder.is_some() {
             self.opened_at = self.now;
         }
         // Under a mount the writer may be an optional unit, and the runner sees who it is.

@@ -248,11 +248,7 @@ impl Depot {
             if self.rooms[side].service.is_some() && !self.rooms[side].is_paused {
                 self.decide(side);
             } else {
-                // A seller knows of its cable without its daemon.
-                let report = &mut self.runners[side].report;
-                if (report.stage, report.probe) != (Stage::Running, Probe::NoNetwork) {
-                    report.probe = Probe::Unasked;
-                }
+                self.runners[side].report.probe = Probe::Unasked;
                 self.hear_rival(side);
             }
         }
