@@ -77,3 +77,18 @@ From independent testers. None has been traced.
 - Most incidents run with a patience of 30 ms. One that kills the only writer, and expects its peer not to say that it was down, [fails in a hiccup](changed-tests/0.4.0-killed-in-a-hiccup.md).
 - In the simulator, `replay 6000000401528 --lasting --with trims,impatience,snapshots`, refuses an allocation on a disk with no room, which may be the oracle's gap.
 - A roll call skips writes that wait for the clients' pool. By reading, such a write on a node without a disk could land on a newer one.
+
+## From the last testers of 0.4.0
+
+Each was seen once or twice, or comes from reading. None has been traced.
+
+- A starting node exported a snapshot that its peer had released and taken again under the same name, with exit 0.
+- By reading, a snapshot that is taken during a `grow` may briefly have two sizes.
+- `prune --drop` of the last backup before a restore by 829a8b69 also removed its forerunner, with four sales. That run passed after [Q412](bugs/Q412-a-drop-unpins-the-backup-before-it.md)'s fix.
+- A rebuilt pair that promotes before its first backup needed `--adopt` while diverged or cut. After a resolve and a cut, both nodes once refused to back up.
+- By reading, `check` downloads a whole unfinished backup of over about 128 GiB, to see whether it has its layer.
+- In one of 160 random SQLite schemas, a sale's update went in while its reassigned parent waited.
+- With 24 more tables of the same shape, `recover` of 300,000 sales took 1,986 MiB of scratch room, which is above the manual's estimate. Without them it took 160. That was measured before Q460's rule was undone, and an earlier build took 1,362.
+- A slow upload that leaves a full slow pool may be stuck in the writers' pool.
+- A guest's bridge keeps its carrier, which would hide a missing cable from the service.
+- A sparse copy of a store on an ext4 with no free block refused to start. With 1 MiB free it started.

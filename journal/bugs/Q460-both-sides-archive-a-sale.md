@@ -1,6 +1,6 @@
 # Q460: `recover` doubles sales that both sides archived
 
-Status: fixed for an archive of whole rows; open for others
+Status: open
 Found by: an independent tester.
 
 ## How it showed
@@ -12,18 +12,12 @@ It also brought back a sale that the loser had archived and the winner had voide
 
 A delete held back the row's new place only if the winner still had the row.
 
-## Fix
+## What was tried
 
-A row that both sides deleted holds back a new row that has all its columns, key included. The key of `sales` may be called `sale_id` there.
+A row that both sides had deleted held back any new row with all its columns ([the patch](../../experiments/copies-of-deleted-rows.patch)). That mended the tester's cases, and was undone for [Q462](Q462-a-sale-passes-for-an-archived-copy.md).
 
-The rules for a row that stays were not widened. They match contents without the key, or a parent, so a purge on both sides would hold back the next sales.
-For the same reason, a copy that lacks a column, renames one or has another value still goes in. So does a sale that both sides gave a new key.
-
-**Cost:** a copy that waits is left behind, so the loser's other deletes wait too, with their copies. One void of the winner's can so leave a night's archiving to the next run.
-A basket that the loser sold and the winner dropped holds back its sale, if that has all its columns.
+Not tried: to hold such a row back only if the winner has a copy of its own, and not to count it as left behind. That would leave the voided sale.
 
 ## Tests
 
-`a_sale_that_both_sides_archived_is_not_doubled`, `a_sale_that_the_winner_voided_does_not_come_back_in_the_archive`, `sales_go_in_though_both_sides_have_removed_rows_like_them`.
-
-Expected to fail: `a_sale_that_both_sides_archived_is_not_doubled_under_other_names`.
+Expected to fail: `a_sale_that_both_sides_archived_is_not_doubled`, its twin `..._under_other_names`, and `a_sale_that_the_winner_voided_does_not_come_back_in_the_archive`.

@@ -1,6 +1,6 @@
 # Q461: `recover` inserts a sale under a number that the other side has archived
 
-Status: fixed for an archive with all the table's columns; open for others
+Status: fixed for an archive with all the table's columns and a plain key; open for others
 Found by: an independent tester.
 
 ## How it showed
@@ -22,7 +22,9 @@ An archive is a table with all the first one's columns, which does not number th
 | Any number that the winner's sequence has passed | Not built. PostgreSQL's recovery moves a sequence on by up to 32, and a queue that the winner has sent looks the same. Both would hold back ordinary rows |
 | **Also demand the archived row** | Chosen. It misses an export, an archive with other columns, and keys without a sequence. If both sides archived the number, only the archive's own key finds it |
 
-**Cost:** those sales are entered by hand, as they are if no job has run.
+An independent tester showed that it also misses an archive that numbers its own key as the table does, a key of a number and a day, and a table with a column such as `sale_id` of its own.
+
+**Cost:** those sales are entered by hand, as they are if no job has run. As after any conflict, the loser's deletes then wait, and so do new rows with the same parents: 201 of 300 in that tester's case.
 
 ## Tests
 

@@ -1,10 +1,8 @@
 //! Tables that keep whole copies of another's rows, key and all, as an archive does.
 //!
-//! Each side's night job moves rows there, so the two sides can have one sale, or one number, in different places.
-//! Contents alone show nothing: a purge on both sides removes rows that are just like the next sales.
+//! Each side's night job moves rows there, so the two sides can have one number in different places.
 
 use crate::change::Rows;
-use crate::moves::Contents;
 use crate::plan::{Compared, Plan};
 use crate::value::{Row, number};
 
@@ -17,9 +15,6 @@ struct Numbers {
 #[derive(Default)]
 pub(crate) struct Copies {
     table: usize,
-    /// Only if another table can hold it.
-    whole_row: Option<Contents>,
-    others_rows: Vec<Contents>,
     /// The column of its key, and the loser's and the winner's last numbers. Only if another table can hold those.
     own_numbers: Option<(usize, [Option<i64>; 2])>,
     others_numbers: Vec<Numbers>,
@@ -64,24 +59,9 @@ impl Copies {
                     all[of_table].own_numbers = Some((key, source.last_numbers));
                     all[table].others_numbers.push(Numbers { of_table, column });
                 }
-                let of_columns = Vec::from_iter(0..columns.len());
-                all[of_table].whole_row = Some(Contents::own(of_table, of_columns.clone()));
-                all[table].others_rows.push(Contents { of_table, of_columns, columns });
             }
         }
         all
-    }
-
-    /// A row that both sides have removed. The winner has a copy of its own, or has voided it.
-    pub(crate) fn gone_on_both(&self, rows: &Rows) -> Option<String> {
-        let row = rows.before.as_ref().filter(|_| rows.after.is_none() && rows.winner.is_none());
-        Some(self.whole_row.as_ref()?.hash(row?))
-    }
-
-    /// The rows that a new one of the loser's may be a copy of.
-    pub(crate) fn originals(&self, rows: &Rows) -> impl Iterator<Item = String> {
-        let new = rows.after.iter().filter(|_| rows.before.is_none());
-        new.flat_map(|row| self.others_rows.iter().map(|it| it.hash(row)))
     }
 
     /// The numbers of the loser's new row, and of the winner's. A number is on both lists if one side has it in its table,

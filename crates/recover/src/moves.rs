@@ -7,19 +7,19 @@ use crate::change::Rows;
 use crate::plan::Plan;
 use crate::value::{self, Row};
 
-/// Where a table has the contents of one table's rows. For a move, that is all or most of their columns but for the key.
-pub(crate) struct Contents {
-    pub(crate) of_table: usize,
-    pub(crate) of_columns: Vec<usize>,
-    pub(crate) columns: Vec<usize>,
+/// Where a table has the contents of one table's rows: all or most of their columns but for the key.
+struct Contents {
+    of_table: usize,
+    of_columns: Vec<usize>,
+    columns: Vec<usize>,
 }
 
 impl Contents {
-    pub(crate) fn own(of_table: usize, columns: Vec<usize>) -> Contents {
+    fn own(of_table: usize, columns: Vec<usize>) -> Contents {
         Contents { of_table, of_columns: columns.clone(), columns }
     }
 
-    pub(crate) fn hash(&self, row: &Row) -> String {
+    fn hash(&self, row: &Row) -> String {
         let mut hash = blake3::Hasher::new();
         hash.update(&self.of_table.to_le_bytes());
         for (of_column, &at) in self.of_columns.iter().zip(&self.columns) {

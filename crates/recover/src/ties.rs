@@ -43,7 +43,7 @@ enum Topic {
     Claimed,
     /// It does not leave its old key, so it must not arrive under a new one.
     OldKey,
-    /// It stays in its own table, or the winner has removed it too, so it must not arrive in another.
+    /// It does not leave its own table, so it must not arrive in another.
     Unmoved,
     /// The winner has given out this number too, and one side has moved its row to another table.
     Numbered,
@@ -234,10 +234,6 @@ impl Ties {
         if change.is_some() {
             for number in losers_numbers.into_iter().map(held) {
                 add(Topic::Numbered, &number, DEPENDANT, change)?;
-            }
-            add(Topic::Unmoved, &ties.copies.gone_on_both(rows).and_then(held), CAUSE, change)?;
-            for original in ties.copies.originals(rows).map(held) {
-                add(Topic::Unmoved, &original, DEPENDANT, change)?;
             }
             if rows.after.is_none() || self.suspects.may_overwrite(rows) {
                 for departure in ties.moves.departures(rows).map(held) {

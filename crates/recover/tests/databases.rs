@@ -2521,20 +2521,23 @@ fn archive_on(side: &str) -> String {
     format!("INSERT INTO archive SELECT '{side}' || id, id, pence FROM sales; DELETE FROM sales;")
 }
 
-/// Q460.
-#[test]
-fn a_sale_that_both_sides_archived_is_not_doubled() {
-    for split in [Split::sqlite, Split::postgres] {
-        let loser = format!("INSERT INTO sales VALUES (3, 450); {}", archive_on("b"));
-        let split = split(&archiving_depot("sale_id"), &loser, &archive_on("a"));
-        split.recover();
-        let sql = split.read("changes.sql") + "SELECT id FROM archive ORDER BY id;";
-        assert_eq!(split.open("winner").sql(&sql), "a1\na2\nb3");
-    }
+/// Q460, which is open.
+fn a_sale_that_both_sides_archived_is_not_doubled(split: Splitter) {
+    let loser = format!("INSERT INTO sales VALUES (3, 450); {}", archive_on("b"));
+    let split = split(&archiving_depot("sale_id"), &loser, &archive_on("a"));
+    split.recover();
+    let sql = split.read("changes.sql") + "SELECT id FROM archive ORDER BY id;";
+    assert_eq!(split.open("winner").sql(&sql), "a1\na2\nb3", "the sales are doubled");
+}
+expected_failures! {
+    a_sale_that_both_sides_archived_is_not_doubled, "the sales are doubled",
+    sqlite(Split::sqlite),
+    postgres(Split::postgres),
 }
 
-/// Q460.
+/// Q460, which is open.
 #[test]
+#[should_panic(expected = "the sale comes back")]
 fn a_sale_that_the_winner_voided_does_not_come_back_in_the_archive() {
     let split = Split::sqlite(
         "CREATE TABLE sales (ticket TEXT PRIMARY KEY, pence); INSERT INTO sales VALUES ('T1', 450);
@@ -2543,10 +2546,11 @@ fn a_sale_that_the_winner_voided_does_not_come_back_in_the_archive() {
         "DELETE FROM sales;",
     );
     split.recover();
-    assert_eq!(split.list(), ["archive insert 1 maybe_moved", "sales delete T1 same_on_winner"]);
+    let expected = ["archive insert 1 maybe_moved", "sales delete T1 same_on_winner"];
+    assert_eq!(split.list(), expected, "the sale comes back");
 }
 
-/// Q460, still open.
+/// Q460, which is open.
 #[test]
 #[should_panic(expected = "the sales are doubled")]
 fn a_sale_that_both_sides_archived_is_not_doubled_under_other_names() {
@@ -2614,4 +2618,39 @@ fn a_table_with_the_same_columns_and_numbers_of_its_own_is_no_archive() {
         );
         assert_eq!(split.recover().conflicts, 0);
     }
+}
+
+/// Q462. A sale has all the columns of the free seat that it took, and is no archived copy of that.
+#[test]
+fn sales_go_in_though_both_sides_have_dropped_the_seats_that_they_took() {
+    let split = Split::sqlite(
+        "CREATE TABLE free_seats (seat INT PRIMARY KEY, pence); INSERT INTO free_seats VALUES (1, 450), (2, 450);
+        CREATE TABLE sales (id TEXT PRIMARY KEY, seat, pence);",
+        "INSERT INTO sales VALUES ('b', 1, 450); DELETE FROM free_seats;",
+        "DELETE FROM free_seats;",
+    );
+    split.recover();
+    assert_eq!(split.list()[2..], ["sales insert b"]);
+}
+
+/// Q463, which is open. The winner's next sale would get a number that the loser has printed on a ticket.
+#[test]
+#[should_panic(expected = "a number is given out again")]
+fn the_numbers_move_on_though_every_change_is_a_conflict() {
+    let sell = |side, count| {
+        format!(
+            "INSERT INTO shifts (clerk) VALUES ('{side}');
+            INSERT INTO sales (shift, side) SELECT 1, '{side}' FROM generate_series(1, {count});"
+        )
+    };
+    let split = Split::sqlite(
+        "CREATE TABLE shifts (id INTEGER PRIMARY KEY AUTOINCREMENT, clerk);
+        CREATE TABLE sales (id INTEGER PRIMARY KEY AUTOINCREMENT, shift REFERENCES shifts, side);",
+        &sell("b", 5),
+        &sell("a", 1),
+    );
+    split.recover();
+    let sql = fs::read_to_string(split.path("case/changes.sql")).unwrap_or_default();
+    let next = sql + "INSERT INTO sales (shift, side) VALUES (1, 'a') RETURNING id;";
+    assert_eq!(split.open("winner").sql(&next), "6", "a number is given out again");
 }
