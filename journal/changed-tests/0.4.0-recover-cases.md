@@ -1,6 +1,6 @@
 # Expected failures of `recover` that were split
 
-Not yet checked independently.
+An independent tester found each as strict as before, and saw each case fail on its intended assertion.
 
 Each of these ran several cases, and so stopped at the first. Each case is now a test of its own, with the same history, checks and expected message.
 
