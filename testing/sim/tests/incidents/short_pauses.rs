@@ -344,6 +344,10 @@ fn a_standby_that_has_had_a_lease_since_its_pause_was_not_down() {
 fn read_on_waking(clock_stands_still: bool) {
     let mut pair = filled_pair(1);
     pair.run_for(millis(10_000));
+    // With a short patience, only a node that is being read keeps a lease.
+    let cells = pair.layout().block(1);
+    let read = pair.start_read(B, Export::Volume, cells.start..cells.start + 1);
+    pair.wait_for(read).unwrap();
     let began = pair.now();
     pair.pause(B, true);
     pair.cut_link();
@@ -354,7 +358,6 @@ fn read_on_waking(clock_stands_still: bool) {
         pair.hold_clock_back(B, paused);
     }
     pair.pause(B, false);
-    let cells = pair.layout().block(1);
     let read = pair.start_read(B, Export::Volume, cells.start..cells.start + 1);
     pair.run_for(millis(10));
     pair.heal_link();
