@@ -206,7 +206,9 @@ fn a_peer_whose_disk_is_full_does_not_stop_sales() {
     wait_for_problem(&pair.a, "full");
     assert_ne!(pair.b.state(), "connected");
     // The full node's own clients go on too, through the other.
-    record.write(&pair.a, 19_000..25_000);
+    // New blocks come first. While b is the only writer, any hiccup of a's fails a write over one of b's (Q486).
+    record.write(&pair.a, 20_000..25_000);
+    record.write(&pair.a, 19_000..20_000);
     record.assert_on(&pair.a);
     disk.make_room();
     pair.assert_level(&record);

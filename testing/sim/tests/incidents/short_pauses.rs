@@ -42,6 +42,33 @@ fn a_write_gives_way_however_soon_the_only_writer_has_left_its_paused_node() {
     }
 }
 
+/// A guest's write waits through a hiccup, a second after its host has written that block alone.
+fn guests_write_after_a_hiccup(has_written: bool) -> Result<Vec<WriteId>, RequestError> {
+    let (mut pair, host) = sellers(shared).next().unwrap();
+    pair.break_disk(host.peer());
+    pair.write(host, 1);
+    pair.run_for(millis(1000));
+    has_written.then(|| pair.write(host.peer(), 2));
+    pair.run_for(millis(200));
+    pair.pause(host.peer(), true);
+    let write = pair.begin_write(host.peer(), 1);
+    pair.run_for(millis(50));
+    pair.pause(host.peer(), false);
+    pair.wait_for(write)
+}
+
+#[test]
+fn a_hiccup_fails_no_write_of_a_guest_that_is_selling() {
+    guests_write_after_a_hiccup(true).unwrap();
+}
+
+/// Q486, which is open.
+#[test]
+#[should_panic(expected = "Overtaken")]
+fn a_hiccup_fails_no_first_write_of_a_guest() {
+    guests_write_after_a_hiccup(false).unwrap();
+}
+
 #[test]
 fn a_write_that_sat_through_a_pause_gives_way_to_a_discard_of_its_hole() {
     for (side, sells) in Side::BOTH.into_iter().flat_map(|it| [(it, true), (it, false)]) {
