@@ -29,4 +29,4 @@ The alarm now says to resolve the divergence. The service then moves by itself, 
 
 ## Test
 
-`a_depot_sells_on_if_the_better_of_two_sellers_has_no_cable` is expected to fail. `a_seller_without_a_cable_hands_over_once_the_divergence_is_resolved` follows the advice.
+`a_depot_sells_on_if_the_better_of_two_sellers_has_no_cable` is expected to fail. The installed scenario `stranded_seller` shows it on guests. `a_seller_without_a_cable_hands_over_once_the_divergence_is_resolved` follows the advice.

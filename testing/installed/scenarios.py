@@ -1173,6 +1173,25 @@ def replugged_seller(depot, seller, standby):
 
 
 @scenario
+def stranded_seller(depot, seller, standby):
+    """It has the sales, and the link returns before its cable to the tills. This expects Q431, and fails once that is gone."""
+    stops = len(depot.audited(standby, "stop"))
+    cut("fibre")
+    until("it is alone", lambda: depot.status(seller).get("state") == "separated")
+    depot.await_sales()
+    depot.till.close()
+    seller.tell_hypervisor("set_link tills off")
+    until("the standby has taken over", lambda: depot.service(standby) == "serving", 180)
+    cut("fibre", False)
+    depot.await_state("diverged")
+    stop = until("the standby makes way; if Q431 is fixed, demand sales", lambda: depot.audited(standby, "stop")[stops:])
+    until("both say so", lambda: all("SERVICE_UNREACHABLE" in it for it in depot.on_both(depot.alarms)))
+    print(f"  as expected, nothing sells: {stop[0]['reason']}")
+    seller.tell_hypervisor("set_link tills on")
+    reunite(depot, seller)
+
+
+@scenario
 def old_outage(depot, seller, standby):
     """The seller's daemon is back before the takeover, so it is the earlier seller."""
     stops = depot.audited(seller, "stop")
