@@ -152,15 +152,18 @@ fn in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it()
 #[test]
 #[should_panic(expected = "without the new seller's sale")]
 fn a_nightly_job_does_not_succeed_on_a_shared_volumes_former_seller() {
-    let pair = small().cuttable().config("access = 'shared'").start();
-    Record::written(&pair.a, 0..10);
-    pair.separate();
-    Record::written(&pair.a, 0..1);
-    twinvol_rig::wait_until("its client has left", || pair.a.count("writing_clients") == 0);
-    pair.b.client().write(20 * 4096, b"a later sale").unwrap();
-    let is_wrong = shell(&pair, &pair.a, "tv_export night.img").succeeded()
-        && !shell(&pair, &pair.a, "grep -q 'a later sale' night.img").succeeded();
-    assert!(!is_wrong, "the job has succeeded without the new seller's sale");
+    // A node that has stood still near the cut refuses the job for that reason, which hides the bug.
+    for _ in 0..5 {
+        let pair = small().cuttable().config("access = 'shared'").start();
+        Record::written(&pair.a, 0..10);
+        pair.separate();
+        Record::written(&pair.a, 0..1);
+        twinvol_rig::wait_until("its client has left", || pair.a.count("writing_clients") == 0);
+        pair.b.client().write(20 * 4096, b"a later sale").unwrap();
+        let is_wrong = shell(&pair, &pair.a, "tv_export night.img").succeeded()
+            && !shell(&pair, &pair.a, "grep -q 'a later sale' night.img").succeeded();
+        assert!(!is_wrong, "the job has succeeded without the new seller's sale");
+    }
 }
 
 #[test]

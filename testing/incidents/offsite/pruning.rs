@@ -257,7 +257,13 @@ fn restore_after_a_damaged_record(imports: bool) -> (twinvol_rig::Output, String
     backup(&["run", dir(&pair.a), "--full"]).ok();
 
     let new = depot().size_bytes(16 * MIB).start();
-    (new.a.run("restore", &["--from", &url, "--yes"]), lost)
+    let restored = new.a.run("restore", &["--from", &url, "--yes"]);
+    if restored.succeeded() {
+        let image = new.scratch().join("restored.img");
+        new.a.run("export", &[text(&image)]).ok();
+        assert_equal(&image, &pair.a);
+    }
+    (restored, lost)
 }
 
 #[test]
@@ -271,5 +277,6 @@ fn a_restore_does_not_take_the_backup_after_a_damaged_record_and_an_import() {
 #[should_panic(expected = "it asks for a name")]
 fn a_restore_takes_the_backup_after_a_damaged_record_and_a_cut() {
     let (restored, lost) = restore_after_a_damaged_record(false);
-    assert!(restored.succeeded() || !restored.refused().contains(&lost), "it asks for a name");
+    assert!(restored.succeeded() || !restored.stderr.contains(&lost), "it asks for a name");
+    restored.ok();
 }
