@@ -1,6 +1,6 @@
 # Q481: An import leaves a copy that mixes two volumes
 
-Status: fixed
+Status: fixed in part
 Found by: an independent tester. 829a8b69 has it too.
 
 ## How it showed
@@ -15,6 +15,11 @@ Before the first such write, the node keeps its old volume as a copy. The writes
 
 It does not if a whole copy on its disk has exactly the writes that its volume shares with the import's copy. Where the history cannot say so exactly, both are still kept.
 To ask only whether it has made any copy since the import was rejected, since that copy could be of something else.
+
+## What is left
+
+Another independent tester showed that the history cannot say so if the importer had sold alone before its import, which takes no fault, or if it imported twice.
+`no_copy_mixes_both_volumes_although_the_importer_had_sold_alone` is expected to fail.
 
 ## Test
 

@@ -522,6 +522,17 @@ fn a_write_into_an_import_that_is_being_fetched_overwrites_no_only_instance_of_a
 
 #[test]
 fn a_write_through_the_peer_after_an_import_leaves_no_copy_that_mixes_both_volumes() {
+    assert_an_import_leaves_no_mixed_copy(false);
+}
+
+/// The rest of Q481.
+#[test]
+#[should_panic(expected = "WRONG DATA")]
+fn no_copy_mixes_both_volumes_although_the_importer_had_sold_alone() {
+    assert_an_import_leaves_no_mixed_copy(true);
+}
+
+fn assert_an_import_leaves_no_mixed_copy(sells_alone: bool) {
     let pair = depot().size_bytes(SMALL).config("access = 'shared'").start();
     let first = Record::written(&pair.a, 0..10);
     let old = snapshot(&pair, &pair.b);
@@ -530,8 +541,14 @@ fn a_write_through_the_peer_after_an_import_leaves_no_copy_that_mixes_both_volum
     pair.b.kill();
     wait_for_clients(&pair.a, &[]);
     pair.a.wait_for("separated");
+    if sells_alone {
+        Record::written(&pair.a, 11..12);
+        wait_for_clients(&pair.a, &[]);
+    }
     import(&pair.a, &image(&pair, "new", MIB)).ok();
-    roll_back_store(&pair.b, &old.join("data"));
+    if !sells_alone {
+        roll_back_store(&pair.b, &old.join("data"));
+    }
     pair.b.start();
     pair.wait_for("resyncing");
     let later = Record::written(&pair.b, 0..3);
