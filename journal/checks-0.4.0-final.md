@@ -4,7 +4,9 @@ The product's code is that of **513dde2e**, and the program is the tuned build u
 
 | Check | How much | Outcome |
 |---|---|---|
-RECORD
+| An independent tester's record of clients, on the crowded machine | 224 rounds, 666,000 writes, 1.1 million reads, 1,005 real power losses, about 1,940 other faults | No promise broken |
+| The same with nodes that polled, at a load of 14 to 72 | 121 rounds, 1.6 million writes, 2.0 million reads, 654 power losses | No promise broken. One round did not finish, since the rig could not mount a disk again; that is not traced |
+| The same with half of the machine idle | 4 rounds, 62,000 writes, 24 power losses | No promise broken |
 | The drill | 302 rounds, 436,629 writes, 209 power losses. `make drill` asks for 500 | Passed |
 | The database drill | 50 rounds, 31,239 sales. `make database-drill` asks for 200, and `recover` was not played | Passed |
 | Fresh schedules | 148,500 of the 300,000 that were asked for. About the first 50,000 ran on 1f07103c | **Eleven failed:** see below |
@@ -15,6 +17,9 @@ RECORD
 | `make test-upgrade`, `make test-rolling` | Whole, with their own builds | Passed |
 | Stores, memos, audit logs, archives and backups of 829a8b69, pruned ones too | An independent tester's 15 cases | All open whole |
 | The main job, beside 829a8b69 | Three runs each, of plain release builds | [Worse in the fetch, and in its worst runs](cost-of-the-q-fixes.md#the-main-job-on-the-final-code) |
+
+The record's checker excused 276 sales or blocks that were only on a disk which the rig harmed. It also excused 139 writes from stale caches, which were in rounds that switch `access`, as far as they were looked at.
+It judges no wait, and not the service, `recover`, head office, the fleet or security. That tester also found the rests of [Q480](bugs/Q480-a-starting-node-gives-the-old-size.md) and [Q481](bugs/Q481-an-import-leaves-a-copy-of-two-volumes.md).
 
 The storm and the split at full size did not run on this code.
 

@@ -92,3 +92,5 @@ Each was seen once or twice, or comes from reading. None has been traced.
 - A slow upload that leaves a full slow pool may be stuck in the writers' pool.
 - A guest's bridge keeps its carrier, which would hide a missing cable from the service.
 - A sparse copy of a store on an ext4 with no free block refused to start. With 1 MiB free it started.
+- A merge's copy once had no base, with no restore. Beside 0.3.0, the two nodes' lists of bases differed in six rounds.
+- At a load of 110, bursts from idle TCP clients still held writes for 0.8 s.

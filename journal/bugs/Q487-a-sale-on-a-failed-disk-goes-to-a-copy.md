@@ -18,4 +18,4 @@ None was tried.
 
 ## Test
 
-The story `a-failed-disk-keeps-a-sale-that-a-rollback-took`, with a `known` line.
+The story `a-failed-disk-keeps-a-sale-that-a-rollback-took`, with two `known` lines.

@@ -13,4 +13,4 @@ The promotion took effect, and kept the old volume as a copy, which both nodes l
 
 ## Test
 
-The story `a-promote-is-cut-short-beside-a-new-disk`, with a `known` line.
+The story `a-promote-is-cut-short-beside-a-new-disk`, with two `known` lines. The second is the failure of seed 9680237.
