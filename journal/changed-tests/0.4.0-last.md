@@ -26,7 +26,7 @@ So the machine starved single pairs. Over all rounds the TCP bystander made more
 
 ## The reviewer's own changes
 
-Nobody else has checked these: the demands that the restore has got back, and the following.
+A second reader found these as strict as before: the demands that the restore has got back, and the following.
 
 `a_nightly_job_does_not_succeed_on_a_shared_volumes_former_seller` is expected to fail, but passed once while its processes were being paused for 400 ms at random. The likely cause is that a node which has stood still near a cut refuses the job.
 It now makes the same demand of five pairs in turn. It then ended as expected in 22 of 22 runs with pauses of 400 or 800 ms.
